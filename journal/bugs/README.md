@@ -6,6 +6,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Admission](admission/README.md)
 - [The SDKs and the command line](clients/README.md)
 - [Clocks and reopening](clock/README.md)
+- [Failing disks, memory and the executor's thread](disks/README.md)
 - [Orders, keys and sweeps](engine/README.md)
 - [Gateways, feeds and queries](gateway/README.md)
 - [The archive, backups and epochs](history/README.md)

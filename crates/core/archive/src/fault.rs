@@ -29,7 +29,19 @@ impl Fault {
                 | ErrorKind::OutOfMemory
                 | ErrorKind::StorageFull
                 | ErrorKind::QuotaExceeded
-                | ErrorKind::ReadOnlyFilesystem,
+                | ErrorKind::ReadOnlyFilesystem
+                | ErrorKind::WouldBlock
+                | ErrorKind::Interrupted
+                | ErrorKind::ResourceBusy
+                | ErrorKind::TimedOut
+                | ErrorKind::StaleNetworkFileHandle
+                | ErrorKind::NotConnected
+                | ErrorKind::ConnectionAborted
+                | ErrorKind::ConnectionRefused
+                | ErrorKind::ConnectionReset
+                | ErrorKind::HostUnreachable
+                | ErrorKind::NetworkDown
+                | ErrorKind::NetworkUnreachable,
                 _,
             )
             | (_, None | Some(ENFILE | EMFILE)) => Self::Passing,

@@ -30,6 +30,7 @@ use crate::space::{LowDisks, SpaceWatch};
 use crate::spans::Keeper;
 use crate::survey::{Survey, Surveyor};
 use crate::task::{Pending, finished};
+use crate::watched::Attempts;
 
 /// The longest time between two polls.
 const TICK_US: Micros = 50_000;
@@ -76,6 +77,7 @@ pub struct Archivist {
     /// Whether the start does not wait for the survey.
     surveys_later: bool,
     surveying: Option<Pending<io::Result<Survey>>>,
+    surveys: Attempts,
     given: GivenHashes,
     snapshots: Snapshots,
     reclaim: Reclaim,
@@ -133,6 +135,7 @@ impl Archivist {
             surveyor,
             surveys_later,
             surveying: None,
+            surveys: Attempts::default(),
             given: GivenHashes::open(&*disk),
             snapshots,
             reclaim: Reclaim::default(),
@@ -253,19 +256,15 @@ impl Archivist {
             if !self.history.writer.input.is_empty() {
                 return Ok(Some(now_us + TICK_US));
             }
-            tail.iter().for_each(|piece| _ = self.history.writer.tail.queue.remove(&piece.tail_name()));
-            if self.surveys_later {
-                let surveyor = self.surveyor.clone();
-                self.surveying = Some(Pending::start(&mut *self.shelves, move || surveyor.survey()));
-            } else {
-                self.survey_now()?;
+            self.history.inherit_tail(&std::mem::take(tail));
+            self.survey(now_us)?;
+            if self.history.is_partial && !self.surveys_later {
+                return Ok(Some(now_us + TICK_US));
             }
             self.events.push(Event::Holds(self.history.archive().numbers()));
             self.stage = Stage::Running;
         }
-        if let Some(survey) = finished(&mut self.surveying) {
-            self.end_survey(survey?);
-        }
+        self.survey(now_us)?;
         while let Some(request) = self.inbox.next_request() {
             self.handle(request, now_us)?;
         }
@@ -279,6 +278,29 @@ impl Archivist {
         let again_us = [self.write(now_us)?, self.repair(now_us)?, self.borrow(now_us), self.serve(now_us)];
         self.report(now_us);
         Ok(Some(again_us.into_iter().fold(now_us + TICK_US, Micros::min)))
+    }
+
+    /// Ends the survey, or begins one if that is due.
+    fn survey(&mut self, now_us: Micros) -> io::Result<()> {
+        let mut survey = finished(&mut self.surveying);
+        if self.history.is_partial
+            && survey.is_none()
+            && self.surveying.is_none()
+            && self.surveys.is_due(now_us)
+        {
+            let surveyor = self.surveyor.clone();
+            if self.surveys_later {
+                self.surveying = Some(Pending::start(&mut *self.shelves, move || surveyor.survey()));
+            } else {
+                survey = Some(surveyor.survey());
+            }
+        }
+        match survey.transpose()? {
+            Some(survey) if survey.has_read_all || self.surveys.are_spent(now_us) => self.end_survey(survey),
+            Some(_) => self.surveys.note_failure(now_us),
+            None => {}
+        }
+        Ok(())
     }
 
     /// For what cannot go on while the catalog is partial.
@@ -348,7 +370,7 @@ impl Archivist {
         let (history, height) = (&mut self.history, self.newest.height);
         let is_reclaiming = headroom != Headroom::None
             && history.writer.is_background_idle()
-            && self.reclaim.poll(history, &mut self.snapshots, height);
+            && self.reclaim.poll(history, &mut self.snapshots, height, now_us);
         (history.kept_from, history.index_written) =
             (self.reader.index_needs_from, self.reader.index_written);
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };

@@ -35,6 +35,7 @@ mod spans;
 mod survey;
 mod task;
 mod transfer;
+mod watched;
 
 pub use archivist::{Archivist, STALLED_US, Start};
 pub use epochs::{Forks, Named, SetAside, Which, join_epochs, join_recent, stored_folders};

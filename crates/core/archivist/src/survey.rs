@@ -1,6 +1,9 @@
 //! Learns which pieces a node has. A start lists only the newest, and the shelves are listed while it trades.
 //!
 //! Until then the catalog is *partial*: what it lacks is not known to be missing, so nothing is fetched, discarded or denied.
+//!
+//! After a restore the survey also judges which files are undone. One in which a read failed may be wrong either way, so it is
+//! made again, until the error has lasted long enough to count as a bad sector.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,6 +16,7 @@ use tidewater_types::{Epoch, Height};
 use crate::epochs::{Forks, Undone};
 use crate::history::History;
 use crate::snapshot::{Origin, Snapshots};
+use crate::watched::Watched;
 
 type Listing = Vec<(String, u64)>;
 
@@ -28,6 +32,7 @@ pub struct Surveyor {
 pub struct Survey {
     catalog: Catalog,
     undone: Undone,
+    pub has_read_all: bool,
 }
 
 impl Surveyor {
@@ -41,22 +46,28 @@ impl Surveyor {
             self.height.epoch() > Epoch(0) && Piece::parse(name).is_some_and(|it| it.kind == Kind::Fates)
         };
         let sure = recent.iter().filter(|(name, _)| !is_in_doubt(name));
-        self.find_undone(recent).is_empty().then(|| sure.cloned().collect())
+        let (undone, has_read_all) = self.find_undone(recent);
+        (undone.is_empty() && has_read_all).then(|| sure.cloned().collect())
     }
 
     /// Lists every file. It blocks.
     pub fn survey(&self) -> io::Result<Survey> {
         let mut listing = self.files.list()?;
-        let undone = self.find_undone(&listing);
+        let (undone, has_read_all) = self.find_undone(&listing);
         listing.retain(|(name, _)| !undone.leaves_out(name));
-        Ok(Survey { catalog: Catalog::of(&listing), undone })
+        Ok(Survey { catalog: Catalog::of(&listing), undone, has_read_all })
     }
 
-    fn find_undone(&self, listing: &Listing) -> Undone {
+    /// Also says whether every read succeeded.
+    fn find_undone(&self, listing: &Listing) -> (Undone, bool) {
         if self.height.epoch() == Epoch(0) {
-            return Undone::default();
+            return (Undone::default(), true);
         }
-        Undone::find(self.files.clone(), listing, &self.origin, self.height, Some(&self.forks))
+        let files = Watched::new(self.files.clone());
+        (
+            Undone::find(files.clone(), listing, &self.origin, self.height, Some(&self.forks)),
+            !files.has_failed(),
+        )
     }
 }
 

@@ -10,6 +10,7 @@
 //! | 1 and 255 | The newest era |
 //! | 2, and any other list's key | Its rows |
 
+mod bad_sectors;
 mod eras;
 mod tree;
 
@@ -17,13 +18,15 @@ use std::cell::OnceCell;
 use std::ffi::OsStr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
+use std::time::Duration;
 use std::{fs, io, iter};
 
 use tidewater_archive::Fault;
 use tidewater_past::{Batch, Entries, Store, StoreKey};
 
+use self::bad_sectors::BadSectors;
 use self::eras::Era;
 use self::tree::{Tree, spawn};
 
@@ -51,6 +54,8 @@ pub struct OnDisk {
     writes: u64,
     writing: Option<JoinHandle<io::Result<Era>>>,
     merging: Option<JoinHandle<io::Result<()>>>,
+    /// Shared by all in the folder.
+    bad_sectors: Arc<Mutex<BadSectors>>,
 }
 
 impl OnDisk {
@@ -66,12 +71,23 @@ impl OnDisk {
             writes: 0,
             writing: None,
             merging: None,
+            bad_sectors: Arc::default(),
         }
     }
 
     pub fn with_era_bytes(mut self, bytes: usize) -> Self {
         self.era_bytes = bytes;
         self
+    }
+
+    /// For how long a file must be unreadable before the index is made again.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        self.bad_sectors().patience = patience;
+        self
+    }
+
+    fn bad_sectors(&self) -> MutexGuard<'_, BadSectors> {
+        self.bad_sectors.lock().expect("no look has panicked")
     }
 
     /// For a node that discards blocks: an earlier release's index may come to be all that is left of them.
@@ -82,7 +98,7 @@ impl OnDisk {
 
     fn beside(&self, name: String) -> Box<dyn Store> {
         let mut other = Self::new(self.folder.clone()).with_era_bytes(self.era_bytes);
-        other.name = name;
+        (other.name, other.bad_sectors) = (name, self.bad_sectors.clone());
         Box::new(other)
     }
 
@@ -151,6 +167,7 @@ impl Drop for OnDisk {
 impl Store for OnDisk {
     fn write(&mut self, batch: Arc<Batch>) -> io::Result<()> {
         self.end_write()?;
+        self.bad_sectors().review();
         let tree = self.tree()?.clone();
         let mut era = self.era.take().map_or_else(|| Era::after_newest(&tree), Ok)?;
         self.writing = Some(spawn("index-write", move || era.write(&tree, &batch).map(|()| era))?);
@@ -197,6 +214,9 @@ impl Store for OnDisk {
     }
 
     fn may_pass(&self, error: &io::Error) -> bool {
+        if bad_sectors::may_be_one(error) {
+            return !self.bad_sectors().is_one_in(&self.folder);
+        }
         error.raw_os_error().is_some() && Fault::of(error) == Fault::Passing
     }
 

@@ -31,6 +31,17 @@ struct Queue {
     completed: Ticket,
 }
 
+/// What fails with `EIO` for a while.
+#[derive(Clone, Copy, Debug)]
+pub struct Errors {
+    /// How the names of the files begin. If that is empty, listings fail too.
+    pub reads_of: &'static str,
+    /// Of those reads.
+    pub one_in: u32,
+    /// Whether every write fails.
+    pub writes: bool,
+}
+
 #[derive(Default)]
 struct Folder {
     files: BTreeMap<String, Vec<u8>>,
@@ -41,6 +52,8 @@ struct Folder {
     failed: bool,
     holds_tasks: bool,
     unreadable: Option<String>,
+    errors: Option<(Errors, Xoshiro256PlusPlus)>,
+    has_erred: bool,
     taken_bytes: u64,
 }
 
@@ -79,6 +92,10 @@ impl FakeDisk {
                     drop(folder);
                     task();
                     folder = self.folder();
+                } else if folder.errors.as_ref().is_some_and(|(errors, _)| errors.writes) {
+                    // The next crash decides how much of it has reached the disk.
+                    folder.queues[queue].waiting.push_front((name, request));
+                    (folder.failed, folder.has_erred) = (true, true);
                 } else {
                     folder.failed = folder.perform(name, request).is_err();
                 }
@@ -99,7 +116,7 @@ impl FakeDisk {
     pub fn crash(&self, seed: u64) {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut folder = self.folder();
-        folder.failed = false;
+        (folder.failed, folder.has_erred) = (false, false);
         for mut queue in std::mem::take(&mut folder.queues) {
             let survival = [0.0, 0.5, 1.0][random.random_range(0..3)];
             match queue.waiting.pop_front() {
@@ -178,6 +195,19 @@ impl FakeDisk {
         self.folder().unreadable = name;
     }
 
+    pub fn begin_errors(&self, errors: Errors, seed: u64) {
+        self.folder().errors = Some((errors, Xoshiro256PlusPlus::seed_from_u64(seed)));
+    }
+
+    pub fn end_errors(&self) {
+        self.folder().errors = None;
+    }
+
+    /// Whether one of those errors has struck since the last crash.
+    pub fn has_erred(&self) -> bool {
+        self.folder().has_erred
+    }
+
     /// Sets what [`Disk::space`] says is free. Writes succeed all the same.
     pub fn set_free_bytes(&self, free_bytes: u64) {
         self.folder().taken_bytes = TOTAL_BYTES.saturating_sub(free_bytes);
@@ -201,6 +231,18 @@ impl Folder {
     fn may_go_on(&self, queue: usize) -> bool {
         let next = self.queues[queue].waiting.front();
         next.is_some_and(|(_, request)| !(self.holds_tasks && matches!(request, Request::Run(_))))
+    }
+
+    fn check_read(&mut self, name: &str) -> io::Result<()> {
+        let fails = self.errors.as_mut().is_some_and(|(errors, random)| {
+            name.starts_with(errors.reads_of) && random.random_ratio(1, errors.one_in)
+        });
+        self.has_erred |= fails;
+        if fails || self.unreadable.as_deref() == Some(name) {
+            Err(rustix::io::Errno::IO.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn list(&self) -> impl Iterator<Item = (String, u64)> {
@@ -303,21 +345,21 @@ impl Disk for Handle {
 impl Files for FakeDisk {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let mut folder = self.folder();
+        folder.check_read("")?;
         folder.listings += 1;
         Ok(folder.list().collect())
     }
 
     fn list_recent(&self) -> io::Result<(Vec<(String, u64)>, bool)> {
-        let folder = self.folder();
+        let mut folder = self.folder();
+        folder.check_read("")?;
         let recent = folder.list().filter(|(name, _)| !folder.shelved.contains(name));
         Ok((recent.collect(), !folder.shelved.is_empty()))
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let folder = self.folder();
-        if folder.unreadable.as_deref() == Some(name) {
-            return Err(rustix::io::Errno::IO.into());
-        }
+        let mut folder = self.folder();
+        folder.check_read(name)?;
         let file = folder.files.get(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(tidewater_types::disk::slice(file, offset, length))
     }

@@ -6,7 +6,7 @@ mod folder;
 mod real;
 mod scratch;
 
-pub use fake::FakeDisk;
+pub use fake::{Errors, FakeDisk};
 pub use fake_bucket::FakeBucket;
 pub use folder::Folder;
 pub use real::{RealDisk, slow_down_disks};

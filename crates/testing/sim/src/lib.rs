@@ -76,6 +76,9 @@
 //!
 //! Others draw rows of disasters, with forced starts, empty replicas that restart, and stray machines.
 //!
+//! Others draw rows of disk faults that pass: failed reads and writes, hangs and nearly full disks, with restarts among them. After
+//! each an order must be placed, and at the end every archive must be whole.
+//!
 //! The tests run seeds 0 to 299, and more of the mild and slow kinds.
 
 mod agenda;

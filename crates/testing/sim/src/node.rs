@@ -6,7 +6,7 @@ use std::mem::replace;
 
 use rand::Rng;
 use tidewater_archive::spans::InMemory;
-use tidewater_executor::{Executor, OnOneThread, Role};
+use tidewater_executor::{Executor, OnOneThread, Role, WorkerSpace};
 use tidewater_feeds::Relay;
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
@@ -36,6 +36,7 @@ pub type Index = usize;
 pub enum Program {
     Primary(Box<Primary>),
     Worker(Box<Worker>),
+    WatchingWorker(Box<WorkerSpace<Worker>>),
     Executor(Box<OnOneThread>),
     Gateway(Box<Gateway>),
     Relay(Box<Relay>),
@@ -46,6 +47,7 @@ impl Program {
         match self {
             Self::Primary(machine) => &mut **machine,
             Self::Worker(machine) => &mut **machine,
+            Self::WatchingWorker(machine) => &mut **machine,
             Self::Executor(machine) => &mut **machine,
             Self::Relay(machine) => &mut **machine,
             Self::Gateway(machine) => &mut **machine,
@@ -231,9 +233,16 @@ impl Node {
                 }
                 Program::Primary(primary.into())
             }
-            NodeId::Worker(replica, shard) => Program::Worker(
-                Worker::open(replica, shard, layout, incarnation, disks.watch(self.id, disk)?)?.into(),
-            ),
+            NodeId::Worker(replica, shard) => {
+                let worker = Worker::open(replica, shard, layout, incarnation, disks.watch(self.id, disk)?)?;
+                if scenario.workers_watch_space {
+                    Program::WatchingWorker(
+                        WorkerSpace::new(worker, replica, self.disk.handle(), None).into(),
+                    )
+                } else {
+                    Program::Worker(worker.into())
+                }
+            }
             NodeId::Executor(replica) => executor(Role::Replica(replica), layout, disk)?,
             NodeId::Follower(_) => {
                 let upstreams = layout.nearest(self.site).into_iter().take(4).map(NodeId::Executor).collect();

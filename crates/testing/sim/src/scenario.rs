@@ -75,6 +75,8 @@ pub struct Scenario {
     pub store: Option<Arc<FakeBucket>>,
     /// Only two replicas index the past, as under heavy load.
     pub is_always_heavy: bool,
+    /// Workers look at their disks' free space, as in a real process. Each look is a request to the disk, and so a draw.
+    pub workers_watch_space: bool,
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
     pub followers: u16,
@@ -117,6 +119,7 @@ impl Scenario {
             retention,
             store: None,
             is_always_heavy: false,
+            workers_watch_space: false,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
             relays: 0,

@@ -5,6 +5,8 @@ mod clocks;
 #[cfg(test)]
 mod disasters;
 #[cfg(test)]
+mod disk_faults;
+#[cfg(test)]
 mod draining;
 #[cfg(test)]
 mod empty_replicas;

@@ -10,13 +10,14 @@ use std::sync::{Arc, OnceLock};
 use tidewater_archive::{Archive, Kind, Piece};
 use tidewater_runner::Runner;
 use tidewater_types::disk::Files;
-use tidewater_types::{Epoch, Height};
+use tidewater_types::{Epoch, Height, Micros};
 
 use super::undone::{Undone, newest_height};
 use super::{Forks, Former, Inherited};
 use crate::history::History;
 use crate::snapshot::{Name, Origin, Snapshots};
 use crate::task::{Pending, finished};
+use crate::watched::{Attempts, Watched};
 
 /// A piece begins with the checksums of all its parts, so this much tells two of one name apart.
 const BYTES_TO_COMPARE: usize = 1 << 20;
@@ -68,7 +69,8 @@ pub struct Reclaim {
     pub unproven: Arc<BTreeSet<String>>,
     /// The archive's size and losses at the last try, and the epoch. Another is of use only once those change.
     tried: Option<([u64; 3], u64, Epoch)>,
-    trying: Option<Pending<Vec<Inherited>>>,
+    trying: Option<Pending<Vec<io::Result<Inherited>>>>,
+    attempts: Attempts,
 }
 
 impl Reclaim {
@@ -81,8 +83,19 @@ impl Reclaim {
     }
 
     /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
-    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, height: Height) -> bool {
+    pub fn poll(
+        &mut self,
+        history: &mut History,
+        snapshots: &mut Snapshots,
+        height: Height,
+        now_us: Micros,
+    ) -> bool {
         for inherited in finished(&mut self.trying).into_iter().flatten() {
+            let warn = |error: &io::Error| tracing::warn!(%error, "cannot take back what was set aside");
+            let Ok(inherited) = inherited.inspect_err(warn) else {
+                self.attempts.note_failure(now_us);
+                continue;
+            };
             inherited.names().for_each(|name| _ = Arc::make_mut(&mut self.unproven).remove(&name));
             inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
             inherited.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
@@ -109,10 +122,9 @@ impl Reclaim {
             if own.gaps.is_empty() {
                 return false;
             }
-            let folders = self.folders.clone();
+            let (folders, is_last) = (self.folders.clone(), self.attempts.are_spent(now_us));
             self.trying = Some(Pending::start(&mut *history.background, move || {
-                let warn = |error: &io::Error| tracing::warn!(%error, "cannot take back what was set aside");
-                folders.iter().filter_map(|folder| folder.reclaim(&own).inspect_err(warn).ok()).collect()
+                folders.iter().map(|folder| folder.reclaim(&own, is_last)).collect()
             }));
         }
         self.trying.is_some()
@@ -120,11 +132,12 @@ impl Reclaim {
 }
 
 impl Folder {
-    fn open(&self, origin: &Origin) -> io::Result<&Option<Opened>> {
+    /// It is judged once. Only the `last` attempt makes do without what cannot be read.
+    fn open(&self, origin: &Origin, is_last: bool) -> io::Result<&Option<Opened>> {
         if let Some(opened) = self.opened.get() {
             return Ok(opened);
         }
-        let files = self.source.files()?;
+        let files = Watched::new(self.source.files()?);
         let mut listing = files.list()?;
         let load = |(name, _): &(Name, u64)| origin.load(|| files.open(&name.file())).ok();
         let newest = Former::of(files.clone(), &listing).snapshots.iter().rev().find_map(load);
@@ -134,14 +147,17 @@ impl Folder {
             let known = (saved.epoch() == height.epoch()).then_some(&forks);
             let other = Undone::find(files.clone(), &listing, origin, height, known);
             listing.retain(|(name, _)| !other.leaves_out(name));
-            Opened { former: Former::of(files, &listing), cut: other.cut, undoings: forks.undoings }
+            Opened { former: Former::of(files.clone(), &listing), cut: other.cut, undoings: forks.undoings }
         });
+        if files.has_failed() && !is_last {
+            return Err(io::Error::other("the disk would not give one of its files"));
+        }
         Ok(self.opened.get_or_init(|| opened))
     }
 
     /// Returns what it has brought back, and the pieces that it has cut, which are yet to be written.
-    fn reclaim(&self, own: &Own) -> io::Result<Inherited> {
-        let Some(Opened { former, cut, undoings }) = self.open(&own.origin)? else {
+    fn reclaim(&self, own: &Own, is_last: bool) -> io::Result<Inherited> {
+        let Some(Opened { former, cut, undoings }) = self.open(&own.origin, is_last)? else {
             return Ok(Inherited::default());
         };
         if own.gaps.iter().all(|&gap| former.archive.catalog.reaching_into(gap).next().is_none()) {

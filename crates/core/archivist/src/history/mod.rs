@@ -200,6 +200,11 @@ impl History {
         self.writer.push(disk, &self.local.sound, sealed, now_us);
     }
 
+    /// Call once what could be read of the last run's `tail` is a piece.
+    pub fn inherit_tail(&mut self, tail: &[Piece]) {
+        self.writer.tail.inherit(tail, &self.local.sound);
+    }
+
     /// See [`Writer::save_tail`].
     pub fn save_tail(&mut self, wait_us: Micros, now_us: Micros) -> io::Result<Micros> {
         self.writer.save_tail(&self.local.sound, wait_us, now_us)
@@ -231,6 +236,7 @@ impl History {
     /// archived here. They go, with the fates from `retired_until` on, before `disk` takes any of the new epoch.
     pub fn begin_epoch(&mut self, disk: &mut dyn Disk, first: Height, retired_until: u64) -> io::Result<()> {
         self.undo_mark(first);
+        self.writer.tail.undo_from(first.number());
         let (archive, end) = (self.archive(), first.number());
         let Some(next) = archive.numbers().overlapping(end..u64::MAX).next().map(|run| run.start.max(end))
         else {

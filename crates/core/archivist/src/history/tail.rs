@@ -47,10 +47,26 @@ impl Tail {
         }
     }
 
+    /// Takes over the last run's files. Those with blocks that `catalog` lacks stay until this run has passed them, since the disk
+    /// may yet give what it would not at the start.
+    pub fn inherit(&mut self, files: &[Piece], catalog: &Catalog) {
+        self.files.extend(files);
+        self.remove(|piece| catalog.covers(piece));
+    }
+
+    /// Call when a new epoch begins at the block of this `number`.
+    pub fn undo_from(&mut self, number: u64) {
+        self.remove(|piece| piece.end > number);
+    }
+
     /// Call once pieces on the disk hold all the input that was pushed before the block `end`.
     pub fn release(&mut self, end: u64) {
         self.unsaved.retain(|(_, input)| input.piece.end > end);
-        for piece in self.files.extract_if(.., |piece| piece.end <= end) {
+        self.remove(|piece| piece.end <= end);
+    }
+
+    fn remove(&mut self, may_go: impl Fn(Piece) -> bool) {
+        for piece in self.files.extract_if(.., |piece| may_go(*piece)) {
             self.queue.remove(&piece.tail_name());
         }
     }

@@ -1,7 +1,8 @@
 //! Checks the old snapshots that replays start from, and replaces one that is damaged.
 //!
 //! Nodes keep theirs at different blocks, so the stand-in is a peer's nearest before it. The one before the first
-//! block is made again here. A damaged file stays until it is replaced, so that a restart finds it again.
+//! block is made again here. A damaged file stays until it is replaced, so that a restart finds it again. One
+//! that the disk would not give is tried again meanwhile, since no peer may have another.
 
 use std::io::{self, Write};
 
@@ -17,7 +18,7 @@ use crate::transfer::Downloaded;
 
 /// One snapshot is read and checked this often, oldest first and round and round.
 const SCRUB_EVERY_US: Micros = 30_000_000;
-/// The rest after a peer's copy was of no use.
+/// The rest after a peer's copy was of no use, or this node's own could not be read.
 const RETRY_US: Micros = 10_000_000;
 
 /// A file that has been checked, with its name and its length.
@@ -35,12 +36,22 @@ pub struct KeptSnapshots {
     scrubbed: Option<Name>,
     due_us: Micros,
     damaged: Option<(Name, Stage)>,
+    /// Its length and when to read it again, if the disk would not give it.
+    unread: Option<(u64, Micros)>,
     replaced_total: u64,
 }
 
 impl KeptSnapshots {
     pub fn new(download: Download) -> Self {
-        Self { download, scrubbing: None, scrubbed: None, due_us: 0, damaged: None, replaced_total: 0 }
+        Self {
+            download,
+            scrubbing: None,
+            scrubbed: None,
+            due_us: 0,
+            damaged: None,
+            unread: None,
+            replaced_total: 0,
+        }
     }
 
     /// `queue` is the same in every call.
@@ -72,12 +83,8 @@ impl KeptSnapshots {
         context: &mut Context,
     ) -> io::Result<Micros> {
         let now_us = context.now_us;
-        if let Some((name, Err(error))) = finished(&mut self.scrubbing)
-            && Fault::of(&error).needs_another_copy()
-            && snapshots.set_aside(name)
-        {
-            tracing::warn!(file = name.file(), %error, "an old snapshot is damaged");
-            (self.damaged, self.due_us) = (Some((name, Stage::Fetching)), now_us);
+        if let Some((name, checked)) = finished(&mut self.scrubbing) {
+            self.note_check(name, checked, snapshots, now_us);
         }
         let Some((damaged, stage)) = &mut self.damaged else {
             if now_us >= self.due_us && self.scrubbing.is_none() {
@@ -85,6 +92,9 @@ impl KeptSnapshots {
             }
             return Ok(Micros::MAX);
         };
+        if self.scrubbing.is_none() && self.unread.is_some_and(|(_, due_us)| now_us >= due_us) {
+            self.scrubbing = Some(start_check(*damaged, queue));
+        }
         match stage {
             Stage::Fetching if now_us < self.due_us => {}
             Stage::Fetching if damaged.height == Height(0) => {
@@ -114,7 +124,7 @@ impl KeptSnapshots {
                 if name != *damaged {
                     queue.remove(&damaged.file());
                 }
-                self.damaged = None;
+                (self.damaged, self.unread) = (None, None);
                 self.replaced_total += 1;
             }
             Stage::Writing(..) => {}
@@ -122,15 +132,36 @@ impl KeptSnapshots {
         Ok(Micros::MAX)
     }
 
+    fn note_check(&mut self, name: Name, checked: io::Result<()>, snapshots: &mut Snapshots, now_us: Micros) {
+        let is_unread = checked.as_ref().is_err_and(|error| Fault::of(error) != Fault::Damaged);
+        let again = |length| is_unread.then_some((length, now_us + RETRY_US));
+        match (checked, self.unread.take()) {
+            (Ok(()), Some((length, _))) if !matches!(self.damaged, Some((_, Stage::Writing(..)))) => {
+                snapshots.adopt(name, length);
+                self.damaged = None;
+                self.download.forget();
+            }
+            (Ok(()), _) => {}
+            (Err(_), Some((length, _))) => self.unread = again(length),
+            (Err(error), None) => {
+                if Fault::of(&error).needs_another_copy()
+                    && let Some(length) = snapshots.set_aside(name)
+                {
+                    tracing::warn!(file = name.file(), %error, "an old snapshot is damaged");
+                    (self.damaged, self.unread, self.due_us) =
+                        (Some((name, Stage::Fetching)), again(length), now_us);
+                }
+            }
+        }
+    }
+
     /// Passes over the newest two, which soon give way to others.
     fn scrub(&mut self, snapshots: &Snapshots, queue: &mut dyn Disk, now_us: Micros) {
-        let (names, files) = (snapshots.names(), queue.files());
+        let names = snapshots.names();
         let old = &names[..names.len().saturating_sub(2)];
         self.scrubbed = old.iter().find(|&&name| Some(name) > self.scrubbed).or(old.first()).copied();
         self.due_us = now_us + SCRUB_EVERY_US;
-        self.scrubbing = self.scrubbed.map(|name| {
-            Pending::start(queue, move || (name, files.open(&name.file()).and_then(snapshot::check)))
-        });
+        self.scrubbing = self.scrubbed.map(|name| start_check(name, queue));
     }
 
     pub fn has_damage(&self) -> bool {
@@ -140,6 +171,11 @@ impl KeptSnapshots {
     pub fn describe(&self, status: &mut Status) {
         status.add("archive_replaced_snapshots_total", &[], self.replaced_total as f64);
     }
+}
+
+fn start_check(name: Name, queue: &mut dyn Disk) -> Pending<(Name, io::Result<()>)> {
+    let files = queue.files();
+    Pending::start(queue, move || (name, files.open(&name.file()).and_then(snapshot::check)))
 }
 
 fn check(origin: &Origin, file: Downloaded) -> Result<StandIn, LoadError> {

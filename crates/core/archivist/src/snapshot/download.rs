@@ -45,6 +45,11 @@ impl Download {
         }
     }
 
+    /// Drops what has come so far.
+    pub fn forget(&mut self) {
+        self.stage = Stage::Leaving(0);
+    }
+
     /// Returns the file once its last chunk is here. If that is of no use, the next server is tried.
     pub fn handle_message(
         &mut self,

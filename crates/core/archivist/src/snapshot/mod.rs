@@ -125,8 +125,9 @@ impl Snapshots {
         covering: u64,
         now_us: Micros,
     ) -> Option<(Runner, Downloaded)> {
+        let newest = self.newest().map(|(name, _)| name);
         let (names, due_us) = &mut self.unread;
-        names.retain(|name| name.index >= covering && self.stored_total == 0);
+        names.retain(|&name| name.index >= covering && Some(name) > newest);
         let name = *names.front().filter(|_| now_us >= *due_us)?;
         names.rotate_left(1);
         *due_us = now_us + READ_AGAIN_US;
@@ -144,9 +145,9 @@ impl Snapshots {
         self.stored.keys().copied().collect()
     }
 
-    /// Stops counting on a damaged snapshot, and leaves its file. Says whether it was still kept.
-    pub fn set_aside(&mut self, name: Name) -> bool {
-        self.stored.remove(&name).is_some()
+    /// Stops counting on a damaged snapshot, and leaves its file. Returns its length, if it was still kept.
+    pub fn set_aside(&mut self, name: Name) -> Option<u64> {
+        self.stored.remove(&name)
     }
 
     /// Counts an old snapshot that is on the disk.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_archive::{Archive, Piece};
 use tidewater_archivist::{Named, SetAside, join_epochs};
 use tidewater_executor::{Retention, Role};
-use tidewater_store::{FakeBucket, FakeDisk};
+use tidewater_store::{Errors, FakeBucket, FakeDisk};
 use tidewater_types::disk::Files;
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
@@ -630,4 +630,47 @@ fn a_node_does_not_start_from_a_snapshot_of_another_history_of_its_epoch() {
     let refusal = world.node(ARCHIVE).machine.archivist.check_history(known).unwrap_err().to_string();
     assert!(refusal.starts_with("snapshot-") && refusal.contains("also began epoch 10"), "{refusal}");
     world.node(NODE).machine.archivist.check_history(known).unwrap();
+}
+
+const FAILING_READS: Errors = Errors { reads_of: "input", one_in: 1, writes: false };
+
+#[test]
+fn a_start_that_cannot_read_undone_pieces_does_not_take_them_for_true() {
+    let Forked { mut world, former, fork, .. } = forked(Rules::CURRENT, 2_000);
+    start_archive(&mut world, None);
+    world.trade_ms(3_000, 1);
+    let own = world.kill(ARCHIVE);
+    copy_files(&former, &own);
+    own.begin_errors(FAILING_READS, 0);
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own.clone());
+    world.run_ms(3_000);
+    own.end_errors();
+    world.run_ms(12_000);
+    assert!(!served_epochs(&mut world, (fork..fork + 1_300).step_by(50)).contains(&Epoch(0)));
+    assert_all_verifies(Arc::new(own.copy()), 10);
+}
+
+#[test]
+fn a_start_after_a_restore_outwaits_a_bad_sector() {
+    let Forked { mut world, .. } = forked(Rules::CURRENT, 2_000);
+    start_archive(&mut world, None);
+    world.trade_ms(3_000, 1);
+    let (first, own) = (world.files(ARCHIVE, "records").remove(0), world.kill(ARCHIVE));
+    own.set_unreadable(Some(first));
+    let pieces = own.list().unwrap().len();
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own.clone());
+    world.run_ms(40_000);
+    world.assert_agreed();
+    assert!(own.list().unwrap().len() > pieces, "nothing is archived");
+}
+
+#[test]
+fn a_folder_that_was_set_aside_is_taken_back_once_it_can_be_read() {
+    let Forked { mut world, former, .. } = forked(Rules::CURRENT, 0);
+    former.begin_errors(Errors { reads_of: "snapshot", ..FAILING_READS }, 0);
+    start_archive(&mut world, Some(former.clone()));
+    world.run_ms(3_000);
+    former.end_errors();
+    world.run_ms(16_000);
+    assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
 }

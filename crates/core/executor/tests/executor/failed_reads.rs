@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use tidewater_archive::{Archive, Fault, Kind, NewPiece, Piece};
 use tidewater_executor::{Executor, Role};
-use tidewater_store::{FakeDisk, Folder};
+use tidewater_store::{Errors, FakeDisk, Folder};
 use tidewater_types::disk::{Disk, Files, Producer, Space, Task, Ticket};
 use tidewater_types::{Height, NodeId, ReplicaId};
 
+use crate::history::remove;
 use crate::snapshots::damage;
 use crate::venue::frequent;
 use crate::world::{GENESIS, World, executor, layout};
@@ -218,4 +219,40 @@ fn the_only_copy_of_a_piece_counts_again_once_it_can_be_read() {
     }
     world.run_ms(100);
     world.assert_whole(NODE);
+}
+
+#[test]
+fn the_only_copy_of_an_old_snapshot_counts_again_once_it_can_be_read() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_500, 1);
+    let disk = world.kill(NODE);
+    remove(&disk, "snapshot-0000000000000000");
+    world.start_replica(0, frequent(), disk.clone());
+    world.trade_ms(4_000, 1);
+    disk.set_unreadable(Some(world.files(NODE, "snapshot").remove(0)));
+    world.run_ms(35_000);
+    disk.set_unreadable(None);
+    world.run_ms(12_000);
+    // Only a replay from that snapshot can make these again.
+    let records = world.files(NODE, "records");
+    damage(&disk, &records[5]);
+    world.run_ms(120_000);
+    assert_eq!(world.metric(NODE, "archive_damage_found_total"), 1.0);
+    assert_eq!(world.metric(NODE, "archive_gaps"), 0.0);
+}
+
+/// It then stores the genesis, as a new node does.
+#[test]
+fn a_node_that_could_read_none_of_its_snapshots_loads_the_newest_once_it_can() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_500, 1);
+    world.base = world.node(NODE).reported_snapshot;
+    let disk = world.kill(NODE);
+    disk.begin_errors(Errors { reads_of: "snapshot", one_in: 1, writes: false }, 0);
+    world.start_replica(0, frequent(), disk.clone());
+    world.run_ms(1_500);
+    assert!(world.status(NODE).waiting_for.is_some());
+    disk.end_errors();
+    world.run_ms(5_000);
+    world.assert_agreed();
 }

@@ -117,3 +117,22 @@ fn damage_to_the_newest_input_costs_only_the_blocks_from_there_on() {
     world.assert_agreed();
     world.assert_whole(FOLLOWER);
 }
+
+#[test]
+fn the_newest_input_outlives_a_start_that_could_not_read_it() {
+    let mut world = venue();
+    world.trade_ms(3_000, 1);
+    world.kill(executor(0));
+    let (tail, disk) = (world.files(FOLLOWER, "tail"), world.kill(FOLLOWER));
+    let kept = restorable(&disk);
+    disk.set_unreadable(Some(tail[2].clone()));
+    world.start(
+        FOLLOWER,
+        Role::Follower { upstreams: vec![executor(0)] },
+        Retention::default(),
+        disk.clone(),
+    );
+    world.wait_ms(3_000);
+    disk.set_unreadable(None);
+    assert_eq!(restorable(&disk), kept);
+}

@@ -4,6 +4,8 @@
 mod ambush;
 mod clocks;
 mod cold_start;
+#[cfg(test)]
+mod disk_faults;
 mod four_left;
 mod holes;
 mod hub;

@@ -210,6 +210,10 @@ impl<'a> World<'a> {
         let node = &mut self.nodes[index];
         if let Err(error) = node.start(now_us, self.scenario, &self.witness.proofs.disks, &mut self.random) {
             let failure = format!("{} cannot start: {error}", node.id);
+            if node.disk.has_erred() {
+                self.restart_for_a_disk_error(index);
+                return Ok(());
+            }
             return if self.replace_if_too_old(index, &failure) { Ok(()) } else { Err(failure) };
         }
         tracing::info!("started");
@@ -304,6 +308,11 @@ impl<'a> World<'a> {
         if self.replace_if_too_old(index, &halt.to_string()) {
             return Ok(());
         }
+        if matches!(halt, Halt::Disk(_)) && self.nodes[index].disk.has_erred() {
+            self.carry_out(index);
+            self.restart_for_a_disk_error(index);
+            return Ok(());
+        }
         let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
         // A worker whose shard was dropped, and is wanted again, needs new lanes too.
         let may_be_superseded = self.has_duplicates || self.scenario.first_shards.is_some();
@@ -312,14 +321,23 @@ impl<'a> World<'a> {
         }
         self.note(format_args!("{id} stops: {halt}"));
         self.carry_out(index);
-        let (process, restart_us) = (self.nodes[index].process(), self.now_us() + 20 * MS);
+        self.restart_process(index, 20 * MS);
+        Ok(())
+    }
+
+    fn restart_for_a_disk_error(&mut self, index: Index) {
+        self.coverage.count("stops for disk errors");
+        self.restart_process(index, 100 * MS);
+    }
+
+    fn restart_process(&mut self, index: Index, after_us: Micros) {
+        let (process, restart_us) = (self.nodes[index].process(), self.now_us() + after_us);
         for index in 0..self.nodes.len() {
             if self.nodes[index].process() == process {
                 self.stop(index, false);
                 self.start_at(restart_us, index);
             }
         }
-        Ok(())
     }
 
     fn serve_clients(&mut self, index: Index, id: GatewayId) {

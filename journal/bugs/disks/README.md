@@ -1,0 +1,11 @@
+# Failing disks, memory and the executor's thread
+
+| bug | entry |
+|---|---|
+| A cold start that could read no snapshot never ended | [no-snapshot-was-readable](no-snapshot-was-readable.md) |
+| One failed read or write deleted the whole index of the past | [one-error-cleared-the-index](one-error-cleared-the-index.md) |
+| A start removed the newest input if it could not read it | [unread-tail-was-removed](unread-tail-was-removed.md) |
+| After a restore, files that could not be read for a moment were judged for good | [unread-pieces-were-judged](unread-pieces-were-judged.md) |
+| An old snapshot that failed one read was given up | [old-snapshot-was-given-up](old-snapshot-was-given-up.md) |
+| One client's empty pages could take the executor's whole thread | [empty-page-cost-nothing](empty-page-cost-nothing.md) |
+| The index of liquidation prices kept the memory of every market's peak | [liquidation-index-kept-its-peak](liquidation-index-kept-its-peak.md) |
