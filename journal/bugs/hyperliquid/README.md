@@ -80,3 +80,4 @@
 | One large answer got a link's other requests HTTP 429 | [large-answer-made-a-link-busy](large-answer-made-a-link-busy.md) |
 | Unread sockets could hold any amount of memory | [unread-sockets-had-no-limit](unread-sockets-had-no-limit.md) |
 | `userFills` and `orderUpdates` fell ever further behind at a gateway with no replica nearby | [channels-fell-ever-further-behind](channels-fell-ever-further-behind.md) |
+| A resent `cancelByCloid` that had succeeded called its order gone | [resent-cancel-was-called-gone](resent-cancel-was-called-gone.md) |

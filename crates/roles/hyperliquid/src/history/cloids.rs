@@ -4,12 +4,12 @@ use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
 use tidewater_types::query::past::{FullOrder, OrderStatus, Row, Span, Which};
-use tidewater_types::{Key, Rejection};
+use tidewater_types::{Height, Key, Rejection};
 
 use super::{Shown, found, shown};
 use crate::accounts::Account;
 use crate::failure::{Failure, Result};
-use crate::pages::{newest_first, pages};
+use crate::pages::{back_from, newest_first, pages};
 
 /// A look-up by cloid mostly wants the newest order, and each further one may cost the reading of a block.
 const LABELLED_ROWS: u16 = 4;
@@ -40,12 +40,11 @@ impl Account {
     async fn newest_with(
         &self,
         label: Label,
+        span: Span,
         is_left_out: fn(&Row<FullOrder>) -> bool,
     ) -> Result<Option<Row<FullOrder>>> {
-        let (which, span) = (
-            Which::Labelled { sender: self.sender(), label },
-            Span { limit: LABELLED_ROWS, ..newest_first() },
-        );
+        let (which, span) =
+            (Which::Labelled { sender: self.sender(), label }, Span { limit: LABELLED_ROWS, ..span });
         let key = |row: &Row<FullOrder>| row.item.order.name.key;
         let enough = |rows: &mut Vec<Row<FullOrder>>| {
             let reached = rows.last().map_or(0, |row| row.time);
@@ -62,32 +61,40 @@ impl Account {
     /// Whether the newest order with this cloid, if there is one, has ended without handing it on. Between the end of an
     /// order and the seal that runs its modify, no open order has the cloid.
     pub async fn has_let_go(&self, label: Label) -> Result<bool> {
-        Ok(match self.newest_with(label, is_missed_modify).await?.map(|it| it.item.order.status) {
-            Some(status) if status.is_live() => false,
-            Some(OrderStatus::Removed(Removal::Replaced { by })) => {
-                let next = self.order(OrderRef { sender: self.sender(), key: by }).await?;
-                next.is_some_and(|next| next.label != Some(label))
-            }
-            _ => true,
-        })
+        Ok(
+            match self
+                .newest_with(label, newest_first(), is_missed_modify)
+                .await?
+                .map(|it| it.item.order.status)
+            {
+                Some(status) if status.is_live() => false,
+                Some(OrderStatus::Removed(Removal::Replaced { by })) => {
+                    let next = self.order(OrderRef { sender: self.sender(), key: by }).await?;
+                    next.is_some_and(|next| next.label != Some(label))
+                }
+                _ => true,
+            },
+        )
     }
 
-    /// The newest order that has this cloid, or is to inherit it, after every outcome that the link has had. `None` for a
-    /// stop, which never waits for a seal.
-    pub async fn last_key_with(&self, label: Label) -> Result<Option<Key>> {
+    /// The newest order that has this cloid, or is to inherit it, up to this block. `None` for a stop,
+    /// which never waits for a seal.
+    pub async fn last_key_with(&self, label: Label, height: Height) -> Result<Option<Key>> {
         self.link.channel.sealed().await?;
-        Ok(self.newest_with(label, is_missed_modify).await?.and_then(|row| match row.item.order.status {
-            OrderStatus::Removed(Removal::Replaced { by }) => Some(by),
-            _ => row.item.trigger.is_none().then_some(row.item.order.name.key),
+        Ok(self.newest_with(label, back_from(height), is_missed_modify).await?.and_then(|row| {
+            match row.item.order.status {
+                OrderStatus::Removed(Removal::Replaced { by }) => Some(by),
+                _ => row.item.trigger.is_none().then_some(row.item.order.name.key),
+            }
         }))
     }
 
     /// The newest that is not a rejected modify, since the client must hear of what that had filled. A rejected modify is
     /// shown only if it brought the cloid.
     async fn order_by_cloid(&self, label: Label) -> Result<Option<FullOrder>> {
-        let mut newest = self.newest_with(label, is_missed_modify).await?;
+        let mut newest = self.newest_with(label, newest_first(), is_missed_modify).await?;
         if newest.as_ref().is_some_and(is_rejected_modify) {
-            newest = self.newest_with(label, is_rejected_modify).await?.or(newest);
+            newest = self.newest_with(label, newest_first(), is_rejected_modify).await?.or(newest);
         }
         Ok(newest.map(|row| row.item))
     }

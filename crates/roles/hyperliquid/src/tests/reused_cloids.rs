@@ -78,12 +78,19 @@ async fn cancels(effects: [Effect; 2], stopped_in: u64) -> [Result<(), String>; 
     let key = Keys::new(START, &[2; 32], Address::default()).unwrap().of_order(0, 0);
     let (name, mut effects, height) = (OrderRef { sender: LINK, key }, effects.into_iter(), Height(2));
     let answer = move |query| match query {
-        Query::Fate { .. } => {
+        Query::Fate { key: asked } if asked == key => {
             let outcome =
                 Outcome { height: Height(stopped_in), effect: Effect::Rejected(Rejection::CancelledFirst) };
             Answer::Fate(Fate::Ran { content: Action::AddAccount.fingerprint(), outcome })
         }
         Query::Header { .. } => Answer::Header(BlockHeader { height, ..BlockHeader::default() }),
+        // The cloid has been used again since.
+        Query::Past(PastQuery::OrderStates { span, .. })
+            if span.after.is_none_or(|it| it.height > height) =>
+        {
+            let later = OrderRef { key: Key::new(START + 5_000, 0), ..name };
+            Answer::Past(PastAnswer::OrderStates(page(Some(state(later, OrderStatus::Open, None)), false)))
+        }
         Query::Past(_) => {
             Answer::Past(PastAnswer::OrderStates(page(Some(state(name, STOPPED, None)), false)))
         }

@@ -84,7 +84,7 @@ pub async fn cancel_by_cloid(
 ) -> Result<Status> {
     let Ran { effect, height, .. } = signed.outcome(item, Action::CancelLabelled(Box::new(label))).await?;
     let missed = async {
-        if let Ok(Some(order)) = foreign.account.last_key_with(label).await
+        if let Ok(Some(order)) = foreign.account.last_key_with(label, height).await
             && let Ok(true) = was_stopped(foreign.account, order, height).await
         {
             return Ok(Status::Success);
