@@ -42,3 +42,4 @@
 | Snapshots and pages lacked what the client had just been told | [reads-missed-the-open-block](reads-missed-the-open-block.md) |
 | A read on another connection missed a confirmed write | [another-connection-read-the-past](another-connection-read-the-past.md) |
 | A second retry was not marked as a duplicate | [second-retry-was-not-a-duplicate](second-retry-was-not-a-duplicate.md) |
+| Waits for the open block held up look-ups and long reads | [waits-for-the-open-block-went-too-far](waits-for-the-open-block-went-too-far.md) |

@@ -9,7 +9,7 @@ use tidewater_types::query::{Answer, Query, QueryError};
 use crate::backoff::Backoff;
 use crate::connection::Connection;
 use crate::link::lock;
-use crate::told::{AsOf, Told, is_about_a_record, is_final, open_after};
+use crate::told::{AsOf, Told, is_final, open_after};
 use crate::{Error, Sender};
 
 /// Why one attempt gave no answer.
@@ -53,7 +53,7 @@ impl Sender {
         query: &Query,
         told: &Told,
     ) -> Result<Answer, Setback> {
-        let (link, is_record) = (&self.client().link, is_about_a_record(query));
+        let (link, is_record) = (&self.client().link, query.is_about_a_record());
         let due = told.due_from(connection);
         let early = if is_record && connection.sealed() < due {
             Some(self.ask_at(connection, query).await?)

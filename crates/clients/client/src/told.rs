@@ -3,9 +3,8 @@
 
 use std::sync::{Arc, Weak};
 
-use tidewater_types::admin::{AdminAnswer, AdminQuery};
-use tidewater_types::query::past::PastQuery;
-use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::admin::AdminAnswer;
+use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{Fate, Height};
 
 use crate::connection::Connection;
@@ -77,20 +76,7 @@ pub fn open_after(sealed: Height) -> Height {
     Height(sealed.0 + 1)
 }
 
-/// Whether it asks about something that never changes once it is there, and so can be answered while no blocks are made.
-pub fn is_about_a_record(query: &Query) -> bool {
-    matches!(
-        query,
-        Query::Fate { .. }
-            | Query::Admin(AdminQuery::Fate { .. })
-            | Query::Details { .. }
-            | Query::Header { height: Some(_) }
-            | Query::Block { .. }
-            | Query::Past(PastQuery::Certificate { .. } | PastQuery::Certificates { .. })
-    )
-}
-
-/// Whether such an answer holds however far behind its gateway is.
+/// Whether an answer about a record holds however far behind its gateway is.
 pub fn is_final(answer: &Answer) -> bool {
     match answer {
         Answer::Fate(fate) | Answer::Admin(AdminAnswer::Fate(fate)) => {

@@ -8,7 +8,7 @@ use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
 use tidewater_types::query::market::MarketAnswer;
-use tidewater_types::query::past::{PastAnswer, PastQuery};
+use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
@@ -58,6 +58,32 @@ struct Asked {
     partial: Option<Box<(Answer, NodeId)>>,
     is_gone_at_the_follower: bool,
     losses: Losses,
+    shortcut: Shortcut,
+}
+
+impl Asked {
+    /// The node to ask, if one has run all of `seen`.
+    fn route(&self, seen: &Seen, routes: &Routes) -> Option<NodeId> {
+        match self.question.query {
+            _ if let Some((first, last)) = self.lacking => {
+                let mut readers = routes.readers_after(first, last);
+                readers.next().filter(|&(node, height)| seen.is_known_to(node, height)).map(|it| it.0)
+            }
+            Query::Share | Query::Usage => routes.worker(routes.shard(self.question.holder)),
+            // A follower may be behind an outcome that this gateway has already given.
+            Query::Fate { .. } if !self.forgotten => routes.reader_for(seen, true),
+            Query::Audit => routes.auditor(seen),
+            _ => routes.reader_for(seen, false),
+        }
+    }
+}
+
+/// A query about a record goes once to a node that may be behind its client, whose answer stands if it is final.
+#[derive(PartialEq)]
+enum Shortcut {
+    Open,
+    Taken,
+    Closed,
 }
 
 /// The nodes that were lost while they held a query, which may be what ended them. After two it goes only to a node that
@@ -102,8 +128,14 @@ fn is_lookup(query: &Query) -> bool {
     matches!(query, Query::Fate { .. })
 }
 
-/// Whether it reads the past up to now, to which the open block does not belong yet.
+/// Whether it reads the past up to now, to which the open block does not belong yet. A page that goes back from a cursor is
+/// part of a read that has waited already.
 pub fn reads_sealed_blocks(query: &Query) -> bool {
+    let goes_back = |span: Span| span.newest_first && span.after.is_some();
+    reads_the_past(query) && !matches!(query, Query::Past(it) if it.span().is_some_and(goes_back))
+}
+
+fn reads_the_past(query: &Query) -> bool {
     match query {
         Query::Past(PastQuery::Certificate { .. } | PastQuery::Certificates { .. }) => false,
         query => matches!(query, Query::Fills { .. } | Query::Market(_) | Query::Past(_)),
@@ -112,7 +144,7 @@ pub fn reads_sealed_blocks(query: &Query) -> bool {
 
 /// Whether `answer` may show cancels and post-only orders of the block that its node has open.
 pub fn shows_open_block(query: &Query, answer: &Answer) -> bool {
-    !(reads_sealed_blocks(query)
+    !(reads_the_past(query)
         || is_final(query, answer)
         || matches!(answer, Answer::Error(_) | Answer::Header(_) | Answer::Fate(_)))
 }
@@ -207,6 +239,7 @@ impl Queries {
         self.asked.insert(
             self.next_id,
             Asked {
+                shortcut: if question.query.is_about_a_record() { Shortcut::Open } else { Shortcut::Closed },
                 question,
                 seen,
                 after,
@@ -275,8 +308,20 @@ impl Queries {
         has_next
     }
 
-    /// As [`Self::pass_on`], if `answer` is from an index that lacks blocks. One that was made earlier may have them.
+    /// As [`Self::pass_on`], if `answer` is from a node that may be behind the client, or from an index that lacks blocks.
     pub fn seek_better(&mut self, id: u64, node: NodeId, answer: &Answer, routes: &Routes) -> bool {
+        if let Some(asked) = self.asked.get_mut(&id).filter(|it| it.shortcut == Shortcut::Taken)
+            && (!is_final(&asked.question.query, answer)
+                || matches!(
+                    answer,
+                    Answer::Fate(Fate::Committed { .. })
+                        | Answer::Admin(AdminAnswer::Fate(Fate::Committed { .. }))
+                ))
+        {
+            (asked.sent_to, asked.lacking, asked.shortcut) = (None, None, Shortcut::Closed);
+            self.route_from = self.route_from.min(id);
+            return true;
+        }
         let Some(asked) = self.asked.get_mut(&id).filter(|it| lacks_blocks(&it.question.query, answer))
         else {
             return false;
@@ -361,22 +406,12 @@ impl Queries {
             if asked.sent_to.is_some() {
                 continue;
             }
+            let is_recent = |node: &NodeId| routes.time(*node).is_none_or(|time| Some(time) > asked.after);
+            asked.sent_to = asked.route(&asked.seen, routes).filter(is_recent);
+            if asked.sent_to.is_none() && asked.shortcut != Shortcut::Closed {
+                (asked.sent_to, asked.shortcut) = (asked.route(&Seen::default(), routes), Shortcut::Taken);
+            }
             let Question { waiter, asker, holder, generation, query } = &asked.question;
-            asked.sent_to = match query {
-                _ if let Some((first, last)) = asked.lacking => {
-                    let mut readers = routes.readers_after(first, last);
-                    readers
-                        .next()
-                        .filter(|&(node, height)| asked.seen.is_known_to(node, height))
-                        .map(|it| it.0)
-                }
-                Query::Share | Query::Usage => routes.worker(routes.shard(*holder)),
-                // A follower may be behind an outcome that this gateway has already given.
-                Query::Fate { .. } if !asked.forgotten => routes.reader_for(&asked.seen, true),
-                Query::Audit => routes.auditor(&asked.seen),
-                _ => routes.reader_for(&asked.seen, false),
-            };
-            asked.sent_to.take_if(|node| routes.time(*node).is_some_and(|time| Some(time) <= asked.after));
             asked.sent_to.take_if(|node| !asked.losses.may_go_to(*node, routes));
             match asked.sent_to {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),

@@ -126,6 +126,19 @@ impl Query {
         }
     }
 
+    /// Whether it asks about something that never changes once it is there, and so can be answered while no blocks are made.
+    pub fn is_about_a_record(&self) -> bool {
+        matches!(
+            self,
+            Self::Fate { .. }
+                | Self::Admin(AdminQuery::Fate { .. })
+                | Self::Details { .. }
+                | Self::Header { height: Some(_) }
+                | Self::Block { .. }
+                | Self::Past(past::PastQuery::Certificate { .. } | past::PastQuery::Certificates { .. })
+        )
+    }
+
     /// Whether [`SenderId::PUBLIC`] may ask it.
     pub fn is_public(&self) -> bool {
         matches!(

@@ -133,7 +133,8 @@ fn gateways_are_told_of_nearly_full_disks_once_all_can_read_that() {
             world.next.seal.disks_full = disks_full;
             world.run_ms(50);
         }
-        let told = |message| if let peer::ToGateway::DisksFull(_, it) = message { Some(it) } else { None };
-        assert_eq!(Vec::from_iter(world.take_inbox().into_iter().filter_map(told)), expected);
+        let told =
+            |(_, message)| if let peer::ToGateway::DisksFull(_, it) = message { Some(it) } else { None };
+        assert_eq!(Vec::from_iter(world.inbox.drain(..).filter_map(told)), expected);
     }
 }

@@ -311,7 +311,12 @@ impl World {
     pub fn take_inbox(&mut self) -> Vec<ToGateway> {
         let messages = self.inbox.drain(..).map(|(_, message)| message);
         messages
-            .filter(|message| !matches!(message, ToGateway::Heartbeat { .. } | ToGateway::Required(_)))
+            .filter(|message| {
+                !matches!(
+                    message,
+                    ToGateway::Heartbeat { .. } | ToGateway::Required(_) | ToGateway::DisksFull(..)
+                )
+            })
             .collect()
     }
 

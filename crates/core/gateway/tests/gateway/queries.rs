@@ -262,6 +262,35 @@ fn a_view_may_have_shown_the_open_block_which_the_next_node_must_have() {
 }
 
 #[test]
+fn what_can_no_longer_change_is_read_though_a_block_that_was_shown_is_never_sealed() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    let [old, unseen] = [(); 2].map(|()| rig.cancel());
+    rig.fates.insert((ALICE, old.key), ran(&old));
+    rig.sealing = false;
+    rig.send(CLIENT, ask(ALICE, Query::Book { market: MarketId(0), depth: 1 }));
+    rig.replies.clear();
+    [&old, &unseen].iter().for_each(|it| rig.send(CLIENT, ask(ALICE, Query::Fate { key: it.key })));
+    rig.run_ms(50);
+    let answer = |fate| [Reply::Answer { id: 1, answer: Answer::Fate(fate) }];
+    assert_eq!(rig.take_replies(), answer(ran(&old)));
+    rig.sealing = true;
+    rig.run_ms(10);
+    assert_eq!(rig.take_replies(), answer(Fate::Unseen));
+}
+
+#[test]
+fn a_page_that_goes_back_from_a_cursor_waits_for_no_seal() {
+    let mut rig = Rig::new();
+    let (entry, fate) = in_the_open_block(&mut rig);
+    rig.submit(1, &entry);
+    rig.notify(&entry, fate);
+    let after = Some(query::past::Cursor { height: Height(3), place: 0 });
+    let span = Span { after, newest_first: true, ..Span::default() };
+    rig.send(CLIENT, ask(ALICE, Query::Past(PastQuery::Orders { account: AccountId(0), span })));
+    assert_eq!(rig.queried.len(), 1);
+}
+
+#[test]
 fn a_page_of_the_past_waits_for_the_seal_of_an_outcome() {
     let mut rig = Rig::new();
     let (entry, fate) = in_the_open_block(&mut rig);

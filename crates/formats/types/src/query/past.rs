@@ -198,6 +198,26 @@ pub enum Which {
 }
 
 impl PastQuery {
+    pub fn span(self) -> Option<Span> {
+        match self {
+            Self::Fills { span, .. }
+            | Self::Orders { span, .. }
+            | Self::Ledger { span, .. }
+            | Self::Withdrawals { span, .. }
+            | Self::LabelledOrders { span, .. }
+            | Self::OrderStates { span, .. }
+            | Self::OperatorBlocks { span }
+            | Self::OrderChanges { span, .. }
+            | Self::LabelledFills { span, .. }
+            | Self::TaggedWithdrawals { span, .. }
+            | Self::FullOrders { span, .. } => Some(span),
+            Self::Certificate { .. }
+            | Self::Certificates { .. }
+            | Self::KeyBlocks { .. }
+            | Self::Marks { .. } => None,
+        }
+    }
+
     pub fn account(self) -> Option<AccountId> {
         match self {
             Self::Fills { account, .. }
