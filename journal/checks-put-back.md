@@ -32,7 +32,7 @@ a quick replay passes. The venue is unchanged, and none of these was built:
 
 Seeds that judge service again keep the store's outages while old keys are retried. All 140 such seeds with a store below 4000 pass, 221 among them.
 The report of 221 was a retry that got `unavailable` after 1.7 s. That would take four or five of the simulator's outages in a row, which is rare.
-`known_issue_an_old_key_gets_its_outcome_*` holds the store down, and does break `wrongly_throttled`: the disks have let go of the key's fate, and the gateway gives up.
+`an_old_key_gets_its_outcome_*` holds the store down. It broke `wrongly_throttled` until [disks kept recent fates](bugs/admission/retry-needed-the-store.md).
 The reply is true, but the contract names no such excuse. So a random seed may fail this way again, and must not be eased.
 
 | option | by reckoning |

@@ -11,7 +11,6 @@
 | Clients that kept a gateway a little behind kept every newcomer out | [door-kept-shut](door-kept-shut.md) |
 | A holder of few but very costly messages gets far more than its share, and no venue can prevent it | [few-costly-messages](few-costly-messages.md) |
 | A holder got its floor on top of its share | [floor-behind-a-large-message](floor-behind-a-large-message.md) |
-| Four breaches of the shares are still open | [four-open-breaches](four-open-breaches.md) |
 | A worker whose executor was frozen did not learn of new weights and `restrict` limits | [frozen-executor-hid-new-limits](frozen-executor-hid-new-limits.md) |
 | A venue that had found its capacity ran its machines with no slack, and gave healthy parts up as late | [full-machines-had-no-slack](full-machines-had-no-slack.md) |
 | The SDKs held a ladder back behind a throttled order, so old quotes were pulled late | [ladder-waited-behind-a-throttle](ladder-waited-behind-a-throttle.md) |
@@ -37,3 +36,11 @@
 | Cancels within their share were throttled after a short cut or loss of quorum | [stall-throttles-within-share](stall-throttles-within-share.md) |
 | Stops fired though their holder had no share left | [stops-fired-on-the-floor](stops-fired-on-the-floor.md) |
 | A key that was sent to several gateways at once used its share at each | [twins-used-the-share](twins-used-the-share.md) |
+| A retry just past its deadline was refused while the store was down | [retry-needed-the-store](retry-needed-the-store.md) |
+| A retry of a key that had run was throttled at a restarted worker | [retry-throttled-at-a-new-worker](retry-throttled-at-a-new-worker.md) |
+| A lone cancel was throttled behind a burst that a frozen gateway had not read | [lone-cancel-behind-a-burst](lone-cancel-behind-a-burst.md) |
+| Workers on a busy host took the capacity down tenfold | [late-workers-wore-the-capacity-down](late-workers-wore-the-capacity-down.md) |
+| Beside floods of large messages, plain flooders got 1.4 shares | [large-senders-left-the-crowd](large-senders-left-the-crowd.md) |
+| After a stall, the first costly takes got all of its capacity | [first-takes-got-a-stalls-credit](first-takes-got-a-stalls-credit.md) |
+| Shares of about one message a second passed the capacity | [tiny-shares-passed-the-capacity](tiny-shares-passed-the-capacity.md) |
+| An overload's first backlog outlasted its first two seconds | [first-backlog-outlasted-two-seconds](first-backlog-outlasted-two-seconds.md) |

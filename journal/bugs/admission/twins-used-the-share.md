@@ -9,13 +9,9 @@ and 9% of the cancels never ran.
 reported it, so all saw three times the demand. Each then passed a third of the rate, and much the same third.
 
 **Fix.** Workers take such [twins](../../twins-and-pulls.md) off each other's reports, also for a `restrict` and for the venue's demand.
-Workers that pass the same keys each have the parts of all.
+Workers that pass the same keys each have the parts of all. A report follows all of its batches, so that peers have met the twins.
 
 **Cost.** A worker looks up every entry of its peers' batches, where it only listed them. A flooder that sends each key to n replicas can
 fill n shares of batch space with duplicates. No message has changed.
 
-**Left.** A report follows only the first lane's batch. So an order's twins still count when cancels are cut in the same round.
-Holding the report in `share_usage` until every author is empty mends that. It also moves the simulator's draws, so that
-`known_issue_an_old_key_gets_its_outcome_while_the_store_is_down` no longer meets its bug. That test must first force its case.
-
-**Tests:** admission's `twins.rs`, and the worker's `known_issue_a_key_that_reaches_three_workers_at_once_uses_its_share_once`.
+**Tests:** admission's `twins.rs`, and the worker's `a_key_that_reaches_three_workers_at_once_uses_its_share_once`.

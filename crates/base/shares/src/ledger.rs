@@ -11,7 +11,7 @@ use crate::history::{History, MEMORY_MS};
 use crate::keys::{KeyRow, Part, Rivals, overdraft};
 use crate::payment::{ALLOWANCE_MS, Debt, MOST_SPARE_MS, idle_figures, most_owed};
 use crate::table::{Id, Place, Table};
-use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, is_exempt, price, quiet};
+use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, is_exempt, price, quiet, tiny};
 
 /// An older copy does not put its holder in the crowd, where it would stay for longer than the contract counts it.
 const CROWD_MS: u64 = 900;
@@ -56,7 +56,7 @@ impl Row {
 
 /// What the level pays in that time.
 #[inline]
-fn paid_in(span_ms: u64, figures: &Figures) -> Amount {
+pub fn paid_in(span_ms: u64, figures: &Figures) -> Amount {
     figures.level_per_ms.saturating_mul(span_ms as i64).min(Amount::MAX / 4)
 }
 
@@ -279,7 +279,12 @@ impl Ledger {
 
     pub fn room(&mut self, offer: &Offer) -> u32 {
         let class = offer.class as usize;
-        let standing = self.look_up_if_known(offer);
+        let mut standing = self.look_up_if_known(offer);
+        if let Some(it) = standing.as_mut().filter(|_| offer.fixes.has(AdmissionFix::StepsKeepTheirTurn)) {
+            // What was paid while it waited is for the takes that came meanwhile, other holders' among them.
+            let later = self.venue.credit(offer);
+            it.credit = (it.credit - later).max(-self.holders[it.place].drawn);
+        }
         let (venue, figures) = (&self.venue, &self.venue.figures[class]);
         let (room, counts) = match standing {
             Some(standing) => (self.share_room(&standing, offer), self.holders[standing.place].counts),
@@ -355,7 +360,8 @@ impl Ledger {
     #[inline(always)]
     fn share_room(&self, standing: &Standing, offer: &Offer) -> Amount {
         let (figures, one) = (&self.venue.figures[offer.class as usize], price(1, offer.weight));
-        let room = figures.allowance + one + standing.credit - standing.debt;
+        let room =
+            figures.allowance + one - tiny::stagger(offer, one, figures) + standing.credit - standing.debt;
         let Some(Part { steps: steps @ 1.., is_quiet, .. }) = standing.part else { return room };
         let (row, own) = (&self.holders[standing.place], price(offer.cost, offer.weight));
         let left = row.large_debt(self.venue.now_ms, figures);

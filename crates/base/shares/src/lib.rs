@@ -26,6 +26,7 @@ mod ledger;
 mod payment;
 mod quiet;
 mod table;
+mod tiny;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Budgets;

@@ -4,8 +4,11 @@
 //! more to work the backlog off. While there is none the estimate rises, ever faster, until it meets one or all that is
 //! offered fits.
 
+mod late_workers;
+
 use tidewater_types::Micros;
 
+use self::late_workers::LateWorkers;
 use crate::seconds;
 use crate::window::Pair;
 
@@ -32,6 +35,9 @@ const MOST_PART: f64 = 0.9;
 /// more, which must be gone after two.
 const DRAIN_S: f64 = 0.6;
 const LEAST_PART: f64 = 0.3;
+/// So once the executors' is this old, it is worked off faster. Copies that wait behind it find less capacity left.
+const OVERDUE_S: f64 = 1.0;
+const OVERDUE_DRAIN_S: f64 = 0.2;
 /// How slowly the estimate follows what gets done.
 const LEARN_S: f64 = 0.3;
 /// After `t` seconds with no backlog, the estimate's logarithm rises by this times `t` a second.
@@ -53,12 +59,13 @@ const LONGEST_STEP_US: Micros = 50_000;
 /// What the leader sees of the whole venue.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
-    /// How long a message that is admitted now would wait for the executors or the workers.
+    /// How long a message that is admitted now would wait for the executors, and for the workers.
     pub backlog_us: Micros,
+    pub workers_us: Micros,
     /// The cost that the executors run.
     pub done_per_s: u32,
-    /// For how much of the time they are busy, which is above 0. `None` while workers are behind.
-    pub busy_part: Option<f64>,
+    /// For how much of the time they are busy, which is above 0.
+    pub busy_part: f64,
     pub is_throttling: bool,
 }
 
@@ -81,6 +88,7 @@ pub struct CapacityFinder {
     unthrottled_us: Option<Micros>,
     /// Set while the venue admits less than the operator's ceiling.
     speed_per_s: Option<f64>,
+    workers: LateWorkers,
 }
 
 impl CapacityFinder {
@@ -100,6 +108,7 @@ impl CapacityFinder {
             unused_s: 0.0,
             unthrottled_us: None,
             speed_per_s: committed.map(|per_s| f64::from(per_s) / MOST_PART),
+            workers: LateWorkers::default(),
         }
     }
 
@@ -132,7 +141,13 @@ impl CapacityFinder {
     /// The cost a second to admit, or `None` if the machines set no limit.
     pub fn step(&mut self, now_us: Micros, load: Load) -> Option<u32> {
         let span_s = seconds((now_us - std::mem::replace(&mut self.stepped_us, now_us)).min(LONGEST_STEP_US));
-        let (backlog_s, done_per_s) = (self.standing_s(now_us, load.backlog_us), f64::from(load.done_per_s));
+        let (workers_us, done_per_s) =
+            (self.workers.queue_us(span_s, load.workers_us), f64::from(load.done_per_s));
+        let backlog_s = self.standing_s(now_us, load.backlog_us.max(workers_us));
+        let are_executors_full = seconds(load.backlog_us) > ONSET_S;
+        if self.speed_per_s.is_none() || are_executors_full {
+            self.workers.begin(done_per_s);
+        }
         let excess_s = (backlog_s - self.target_s).max(0.0);
         (self.behind_s, self.clear_s) =
             if excess_s > 0.0 { (self.behind_s + span_s, 0.0) } else { (0.0, self.clear_s + span_s) };
@@ -146,7 +161,7 @@ impl CapacityFinder {
             return None;
         }
         // Workers get no slack: their queue shows only once it is long, so a probe from far below would overshoot.
-        let busy_part = load.busy_part.unwrap_or(MOST_PART);
+        let busy_part = if workers_us > 0 { MOST_PART } else { load.busy_part };
         let measured_per_s = done_per_s / busy_part;
         let mut speed_per_s = self.speed_per_s.take().or(is_onset.then_some(measured_per_s))?;
         let is_used = excess_s > 0.0 || done_per_s > USED_PART * MOST_PART * speed_per_s;
@@ -161,6 +176,15 @@ impl CapacityFinder {
         }
         let least_per_s = MODEST_PER_S / (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
         let speed_per_s = *self.speed_per_s.insert(speed_per_s.max(least_per_s));
-        Some((speed_per_s * (MOST_PART - excess_s / DRAIN_S).max(LEAST_PART)).max(least_per_s) as u32)
+        let is_overdue = self.behind_s > OVERDUE_S && load.backlog_us > workers_us;
+        let part = MOST_PART - excess_s / if is_overdue { OVERDUE_DRAIN_S } else { DRAIN_S };
+        let figure_per_s = (speed_per_s * part.max(LEAST_PART)).max(least_per_s);
+        if workers_us == 0 || are_executors_full {
+            self.workers.rest(done_per_s.min(figure_per_s));
+            return Some(figure_per_s as u32);
+        }
+        let (figure_per_s, least_speed_per_s) = self.workers.try_figure(span_s, figure_per_s, load);
+        self.speed_per_s = Some(speed_per_s.max(least_speed_per_s));
+        Some(figure_per_s as u32)
     }
 }

@@ -36,6 +36,8 @@ pub struct Outlook {
     pub modest_per_s: f64,
     /// See [`LEAST_LEEWAY`].
     pub leeway: f64,
+    /// The engine misses so many of the crowd that its floor is above the level. It refuses nothing within that floor.
+    pub is_engines_floor_high: bool,
     /// Holders that are being throttled get only the modest level.
     pub is_wary: bool,
 }
@@ -95,10 +97,14 @@ impl Forecast {
             let [budget_per_s, modest_per_s] = [capacity_per_s, modest_per_s]
                 .map(|per_s| available_per_s(class, per_s, budgets, venue.offered_per_s));
             self.admitted_per_s[class] = offered_per_s.min(budget_per_s);
+            let (level_per_s, unseen) = (curve.level_per_s(budget_per_s), venue.unseen[class]);
+            let floor_per_s = |crowd: u64| capacity_per_s * budgets[class] / crowd.max(1) as f64;
             *outlook = Outlook {
                 is_overloaded: is_overloaded && offered_per_s > budget_per_s,
-                level_per_s: curve.level_per_s(budget_per_s),
-                floor_per_s: capacity_per_s * budgets[class] / venue.crowds[class].max(1) as f64,
+                level_per_s,
+                floor_per_s: floor_per_s(venue.crowds[class]),
+                is_engines_floor_high: unseen > 0
+                    && floor_per_s(venue.crowds[class].saturating_sub(unseen)) > LEAST_LEEWAY * level_per_s,
                 modest_per_s: curve.level_per_s(modest_per_s),
                 leeway,
                 is_wary,

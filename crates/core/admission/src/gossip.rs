@@ -1,7 +1,7 @@
 //! What workers tell each other about admission. None of it is stored, and any of it may be lost.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::{Class, HolderId, Micros, SenderId};
+use tidewater_types::{Class, HolderId, Micros, SenderId, codec};
 
 use crate::Offer;
 use crate::curve::Curve;
@@ -48,6 +48,8 @@ pub struct Used {
     /// The longest that one [waited](Offer::waited_us).
     pub waited_ms: u16,
     pub is_backlog: bool,
+    /// Its holder's messages are so large that the engine seldom sees one. Release 0.4.0 ignores this flag.
+    pub is_unseen: bool,
 }
 
 type PackedUsed = (HolderId, SenderId, u32, u16, u8);
@@ -56,9 +58,13 @@ const PULLS: u8 = 4;
 
 impl Used {
     #[inline]
-    pub fn new(&Offer { holder, sender, class, cost, waited_us, .. }: &Offer, is_backlog: bool) -> Self {
+    pub fn new(
+        &Offer { holder, sender, class, cost, waited_us, .. }: &Offer,
+        is_backlog: bool,
+        is_unseen: bool,
+    ) -> Self {
         let waited_ms = (waited_us / 1_000).try_into().unwrap_or(u16::MAX);
-        Self { holder, sender, class, cost, waited_ms, is_backlog }
+        Self { holder, sender, class, cost, waited_ms, is_backlog, is_unseen }
     }
 
     #[inline]
@@ -67,7 +73,7 @@ impl Used {
     }
 
     pub fn pack(self) -> PackedUsed {
-        let flags = self.class as u8 | u8::from(self.is_backlog) << 3;
+        let flags = self.class as u8 | u8::from(self.is_backlog) << 3 | u8::from(self.is_unseen) << 4;
         (self.holder, self.sender, self.cost, self.waited_ms, flags)
     }
 
@@ -80,6 +86,7 @@ impl Used {
             cost,
             waited_ms,
             is_backlog: flags & 8 != 0,
+            is_unseen: flags & 16 != 0,
         })
     }
 }
@@ -91,14 +98,31 @@ pub struct Demand {
     pub curves: [Curve; 4],
     /// The summed weight of those that sent lately.
     pub crowds: [u64; 4],
+    /// The part of that which is [unseen](Used::is_unseen).
+    #[borsh(skip)]
+    pub unseen: [u64; 4],
 }
 
 impl Demand {
+    /// Release 0.4.0 ignores all of one that has `unseen`, and leaves more for the engine to refuse. So zeros are left out.
+    pub fn encode(&self) -> Vec<u8> {
+        if self.unseen == [0; 4] { codec::encode(self) } else { codec::encode(&(self, self.unseen)) }
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let demand = Self::deserialize(&mut bytes).ok()?;
+        Some(Self {
+            unseen: if bytes.is_empty() { [0; 4] } else { borsh::from_slice(bytes).ok()? },
+            ..demand
+        })
+    }
+
     pub fn add(&mut self, other: &Self) {
         for class in 0..4 {
             self.offered_per_s[class] += other.offered_per_s[class];
             self.curves[class].add(&other.curves[class]);
             self.crowds[class] += other.crowds[class];
+            self.unseen[class] += other.unseen[class];
         }
     }
 }

@@ -28,6 +28,8 @@ const BUSY_HOLDERS: f64 = 2_000.0;
 const BUSY_COST: f64 = 32.0;
 /// The engine may be unable to refuse copies that all come this late.
 const LATE_US: u32 = 60_000;
+/// The engine is sure to count a holder in its crowd for so long after a message.
+const SEEN_S: f64 = 0.5;
 /// A holder can save up its pulls for so long, since a maker requotes all its markets at once.
 const SAVED_PULLS_US: Micros = 1_000_000;
 
@@ -39,6 +41,7 @@ pub struct Holder {
     /// By period: what it offered, and whether it is in the crowd.
     offered: Pair<u32>,
     is_in_crowd: Pair<bool>,
+    is_unseen: Pair<bool>,
     /// For the engine's own test of the floor.
     counts: Counts,
     /// In each window: its longest wait at any replica, and the minted keys that it used.
@@ -58,7 +61,9 @@ impl Holder {
     /// What all workers together pass of it.
     #[inline]
     pub fn rate_per_s(&self, now_us: Micros, outlook: &Outlook) -> f64 {
-        let leeway = if self.meter.lasting_wait_us() > LATE_US { LEAST_LEEWAY } else { outlook.leeway };
+        let runs_anyway =
+            self.meter.lasting_wait_us() > LATE_US || outlook.is_engines_floor_high && !self.is_unseen.old;
+        let leeway = if runs_anyway { LEAST_LEEWAY } else { outlook.leeway };
         let is_held = outlook.is_wary && self.sending.is_suspect(now_us);
         let level_per_s = if is_held { outlook.modest_per_s } else { outlook.level_per_s };
         (leeway * level_per_s * f64::from(self.weight.units)).max(f64::MIN_POSITIVE)
@@ -98,6 +103,8 @@ impl Holder {
 struct Crowd {
     weight: u64,
     sampled: u64,
+    /// The weight of those that the engine may leave out of its own crowd.
+    unseen: u64,
 }
 
 pub struct Holders {
@@ -110,6 +117,8 @@ pub struct Holders {
     /// Of the last two periods, and of this one.
     crowd: Pair<Crowd>,
     pub busiest: Busiest,
+    /// For each unit of weight: the largest message that passes often enough to keep its holder in the engine's crowd.
+    seen_cost: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,6 +134,7 @@ pub struct Rows<'a> {
     windows: &'a mut Windows,
     crowd: &'a mut Pair<Crowd>,
     busiest: &'a mut Busiest,
+    seen_cost: f64,
 }
 
 impl Holders {
@@ -138,11 +148,13 @@ impl Holders {
             periods: Periods::new(PERIOD_US),
             crowd,
             busiest,
+            seen_cost: f64::MAX,
         }
     }
 
     pub fn roll(&mut self, now_us: Micros, outlook: &Outlook) {
         self.windows.roll(now_us);
+        self.seen_cost = if outlook.is_overloaded { SEEN_S * outlook.level_per_s } else { f64::MAX };
         // A quiet holder is under the level even if it sends as much to every replica, all at once.
         let each_per_s = REPLICAS as f64 / seconds(HALF_US);
         let notable = self.windows.total_per_s(now_us) * seconds(PERIOD_US) / BUSY_HOLDERS;
@@ -161,6 +173,10 @@ impl Holders {
     /// No more than the weight of those who sent lately.
     pub fn crowd(&self) -> u64 {
         self.crowd.old.weight.max(door::least_crowd(self.crowd.old.sampled))
+    }
+
+    pub fn unseen(&self) -> u64 {
+        self.crowd.old.unseen
     }
 
     /// Counts a copy in the sum, if its holder needs no row.
@@ -195,6 +211,7 @@ impl Holders {
         let holder = holders.entry(id, |holder| {
             holder.offered.shift(1);
             holder.is_in_crowd.shift(1);
+            holder.is_unseen.shift(1);
             if holder.weight.units == 0 {
                 holder.sending = Sending::after(door.count(id));
             }
@@ -214,7 +231,7 @@ impl Holders {
             holder.keys.old += u32::from(halves > 1);
             key
         });
-        Rows { holder, key, windows, crowd, busiest }
+        Rows { holder, key, windows, crowd, busiest, seen_cost: self.seen_cost }
     }
 }
 
@@ -240,6 +257,11 @@ impl Rows<'_> {
                 crowd.sampled += u64::from(door::is_sampled(used.holder));
             }
         }
+        if used.is_unseen {
+            let was = std::mem::replace(&mut holder.is_unseen, Pair { old: true, young: true });
+            self.crowd.old.unseen += u64::from(holder.weight.units) * u64::from(!was.old);
+            self.crowd.young.unseen += u64::from(holder.weight.units) * u64::from(!was.young);
+        }
         holder.counts.add((now_us / 1_000).saturating_sub(used.waited_ms.into()), used.cost);
     }
 
@@ -259,7 +281,9 @@ impl Rows<'_> {
     /// Counts a copy that this worker was offered, and returns it as the others would be told of it.
     #[inline]
     pub fn count_here(&mut self, now_us: Micros, offer: &Offer, excuses_backlogs: bool) -> Used {
-        let used = Used::new(offer, self.holder.meter.is_backlog(offer.waited_us) && excuses_backlogs);
+        let Holder { meter, weight, .. } = self.holder;
+        let is_unseen = meter.passed.last > (self.seen_cost * f64::from(weight.units)).max(1.0);
+        let used = Used::new(offer, meter.is_backlog(offer.waited_us) && excuses_backlogs, is_unseen);
         self.count(now_us, &used, Source::Here);
         used
     }

@@ -20,7 +20,7 @@ const BUNCH_US: u32 = 50_000;
 pub struct Passed {
     cost: f64,
     /// Of the last message. However the rate falls, the bucket is overdrawn by no more.
-    last: f64,
+    pub last: f64,
     at_us: Micros,
     rate_per_s: f64,
 }

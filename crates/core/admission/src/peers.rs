@@ -112,13 +112,13 @@ impl Admission {
     /// Takes that step if it is due, and returns what to tell the replica's other shards.
     pub fn tick(&mut self, now_us: Micros) -> Option<Bytes> {
         let demand = (now_us >= self.due_us()).then(|| self.step(now_us))?;
-        (demand.crowds != [0; 4] || demand.offered_per_s != [0.0; 4]).then(|| codec::encode(&demand).into())
+        (demand.crowds != [0; 4] || demand.offered_per_s != [0.0; 4]).then(|| demand.encode().into())
     }
 
     /// Takes in another shard's [`tick`](Self::tick). Bytes that don't decode are ignored.
     pub fn apply_demand(&mut self, now_us: Micros, from: Shard, bytes: &[u8]) {
         self.wake(now_us);
-        if let Ok(demand) = borsh::from_slice(bytes)
+        if let Some(demand) = Demand::decode(bytes)
             && from != self.shard
         {
             self.siblings.insert(from, (now_us, demand));
@@ -145,6 +145,7 @@ impl Admission {
             offered_per_s: classes.map(|holders| holders.windows.total_per_s(now_us)),
             curves: classes.map(|holders| holders.windows.curve(now_us)),
             crowds: classes.map(|holders| holders.crowd()),
+            unseen: classes.map(|holders| holders.unseen()),
         };
         let (mut venue, silence_us) = (own.clone(), SILENCE_US + self.step_us());
         self.siblings.retain(|_, (at_us, _)| now_us <= *at_us + silence_us);

@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tidewater_policy::bucket::Bucket;
 use tidewater_types::peer::{Ration, Shed, Throttle};
-use tidewater_types::{Class, Key, Micros, SenderId};
+use tidewater_types::{Class, Key, Micros, SenderId, UnixMillis};
 
 use crate::{LEAST_RETRY_US, Offer};
 
@@ -26,9 +26,11 @@ struct Flood {
     /// The copy whose throttle began it, and the newest throttle.
     cause: Offer,
     terms: Throttle,
-    /// The greatest key that has been offered or throttled since.
+    /// The greatest key that has been offered or throttled since, or that was made before.
     newest: Key,
     until_us: Micros,
+    /// How long the last copy had lain unread. The next two go by when copies came, and not by when they were read.
+    waited_us: u32,
     passed: Bucket,
     /// When a copy last passed, or the ration began.
     passed_us: Micros,
@@ -39,8 +41,9 @@ impl Flood {
     /// What it owes is paid at the new ration, if that is greater. One large message at a ration that was briefly small
     /// would otherwise shut it out for seconds.
     fn set_terms(&mut self, now_us: Micros, terms: Throttle) {
-        let owed = self.passed.ahead_us(now_us + SAVED_US).saturating_mul(self.terms.ration_per_s.into());
-        self.passed.forgive_after(now_us + SAVED_US + owed.div_ceil(terms.ration_per_s.into()));
+        let came_us = now_us.saturating_sub(self.waited_us.into());
+        let owed = self.passed.ahead_us(came_us + SAVED_US).saturating_mul(self.terms.ration_per_s.into());
+        self.passed.forgive_after(came_us + SAVED_US + owed.div_ceil(terms.ration_per_s.into()));
         (self.terms, self.until_us) = (terms, now_us + RATION_US);
     }
 }
@@ -54,20 +57,36 @@ pub struct Shedder {
 
 impl Shedder {
     /// Takes in a worker's or the engine's throttle. A ration refuses nothing within the share, so it holds however late it comes.
-    pub fn throttled(&mut self, now_us: Micros, cause: Offer, key: Key, terms: Throttle) {
+    pub fn throttled(
+        &mut self,
+        now_us: Micros,
+        cause: Offer,
+        (key, arrived): (Key, UnixMillis),
+        terms: Throttle,
+    ) {
+        let came_us = now_us.saturating_sub(cause.waited_us.into());
         // Large messages pass seldom, and one that came just too early must not cost its sender a whole turn.
         if cause.cost > 1
             && let Some(ration) = self.rations.get_mut(&(cause.sender, cause.class))
         {
             let wait_us = (1_000 * Micros::from(terms.retry_after_ms)).max(LEAST_RETRY_US);
-            ration.passed.forgive_after(now_us + SAVED_US + wait_us);
+            ration.passed.forgive_after(came_us + SAVED_US + wait_us);
         }
         if terms.ration_per_s > 0 && !cause.is_pull && self.rations.len() < MAX_RATIONS {
             // The throttle shows that it has nothing saved.
             let mut passed = Bucket::default();
-            passed.fill(now_us + SAVED_US, 1, terms.ration_per_s.into());
-            let new =
-                Flood { cause, terms, newest: key, until_us: 0, passed, passed_us: now_us, unreported: 0 };
+            passed.fill(came_us + SAVED_US, 1, terms.ration_per_s.into());
+            let (newest, waited_us) = (Key::new(arrived, 0), cause.waited_us);
+            let new = Flood {
+                cause,
+                terms,
+                newest,
+                until_us: 0,
+                waited_us,
+                passed,
+                passed_us: came_us,
+                unreported: 0,
+            };
             let ration = self.rations.entry((cause.sender, cause.class)).or_insert(new);
             ration.set_terms(now_us, terms);
             ration.newest = ration.newest.max(key);
@@ -96,14 +115,15 @@ impl Shedder {
         else {
             return Ok(());
         };
-        ration.newest = key;
-        if now_us >= ration.passed_us + OWED_US {
-            ration.passed.forgive_after(now_us);
+        (ration.newest, ration.waited_us) = (key, offer.waited_us);
+        let came_us = now_us.saturating_sub(offer.waited_us.into());
+        if came_us >= ration.passed_us + OWED_US {
+            ration.passed.forgive_after(came_us);
         }
-        match ration.passed.ahead_us(now_us + SAVED_US).min(ration.until_us - now_us) {
+        match ration.passed.ahead_us(came_us + SAVED_US).min(ration.until_us - now_us) {
             0 => {
-                ration.passed.fill(now_us, offer.cost.into(), ration.terms.ration_per_s.into());
-                ration.passed_us = now_us;
+                ration.passed.fill(came_us, offer.cost.into(), ration.terms.ration_per_s.into());
+                ration.passed_us = came_us;
                 Ok(())
             }
             wait_us => {

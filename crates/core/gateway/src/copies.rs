@@ -17,6 +17,7 @@ mod checks;
 mod early;
 mod hedging;
 mod refusals;
+mod unknown_keys;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -35,6 +36,7 @@ use crate::dispatch::Dispatch;
 use crate::full_disks::{DISKS_FULL, FullDisks};
 use crate::hedges::Hedges;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
+use crate::pauses::Pauses;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
 use crate::routes::Routes;
@@ -57,6 +59,7 @@ pub struct Copies {
     retries: Retries,
     pub full_disks: FullDisks,
     early: early::Early,
+    pub unknown_keys: unknown_keys::UnknownKeys,
     pub shedder: Shedder,
     pub tally: Tally,
 }
@@ -72,8 +75,7 @@ pub struct Word {
 /// What the rest of the gateway lends to [`Copies`].
 pub struct Context<'a> {
     pub now: Now,
-    /// How long what is read now may have lain unread.
-    pub unread_us: u32,
+    pub pauses: &'a mut Pauses,
     /// The newest published block when what is handled now came.
     pub arrived: Height,
     pub venue: &'a Venue,
@@ -97,6 +99,7 @@ impl Copies {
             retries: Retries::default(),
             full_disks: FullDisks::default(),
             early: Default::default(),
+            unknown_keys: Default::default(),
             shedder: Shedder::default(),
             tally: Tally::default(),
         }
@@ -123,7 +126,7 @@ impl Copies {
             && matches!(entry.action.class(), Some(Class::Make | Class::Take))
             && (cx.venue.is_unconfirmed() || self.lacks_room(connection, &mut entry, cx));
         let overdue = entry.key.deadline() < cx.venue.committed_time() || is_barred;
-        let (Login { identity: Identity { holder, .. }, generation, .. }, alone) =
+        let (Login { identity: Identity { holder, .. }, generation, .. }, alone, unread_us) =
             match self.accept(connection, &mut entry, overdue, link.is_some(), cx) {
                 Ok(accepted) => accepted,
                 Err(refusal) => return self.refuse(connection, id, refusal, cx),
@@ -135,7 +138,7 @@ impl Copies {
             id,
             arrived: cx.arrived,
             arrived_us: cx.now.mono_us,
-            unread_us: cx.unread_us,
+            unread_us,
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
             passed_over: 0,
             out_of_time: false,
@@ -180,7 +183,7 @@ impl Copies {
         cx.sessions.reply(connection, Reply::Copy { id, arrived: cx.arrived, verdict });
     }
 
-    /// Returns the sender's login, and whether the connection has no other copy waiting.
+    /// Returns the sender's login, whether the connection has no other copy waiting, and how long this one lay unread.
     fn accept(
         &mut self,
         connection: ConnectionId,
@@ -188,7 +191,7 @@ impl Copies {
         overdue: bool,
         is_link: bool,
         cx: &mut Context,
-    ) -> Result<(Login, bool), Refusal> {
+    ) -> Result<(Login, bool, u32), Refusal> {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
         let login = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let holder = login.identity.holder;
@@ -204,9 +207,13 @@ impl Copies {
             login.identity,
             if overdue || is_early { clock.max(entry.key.created()) } else { clock },
         )?;
+        let waited_us = cx.pauses.unread_us(cx.now.mono_us, clock, entry);
         while let Some(class) = entry.action.class()
-            && let Err(throttle) =
-                self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)
+            && let Err(throttle) = self.shedder.judge(
+                cx.now.mono_us,
+                Offer { waited_us, ..Offer::of(holder, entry, class) },
+                entry.key,
+            )
         {
             if !entry.action.keep_only_cancels() {
                 self.tally.shed += 1;
@@ -222,7 +229,7 @@ impl Copies {
             return Err(Refusal::Unavailable);
         }
         session.pending += 1;
-        Ok((login, session.pending == 1))
+        Ok((login, session.pending == 1, waited_us))
     }
 
     /// The executor of rank `witness` has answered a probe, as of the anchor of `time`.
@@ -309,6 +316,10 @@ impl Copies {
                     Verdict::Refused(Refusal::Invalid(
                         if lacked_room { DISKS_FULL } else { UNCONFIRMED }.to_owned(),
                     ))
+                }
+                Fate::Unseen if let Stage::Throttled(class, throttle) = copy.stage => {
+                    self.throttle(ticket, class, throttle, cx);
+                    continue;
                 }
                 Fate::Committed { .. } | Fate::Unseen => {
                     self.keep_waiting(ticket, fate != Fate::Unseen, cx);

@@ -408,17 +408,7 @@ impl Gateway {
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {
         let Self { copies, pauses, venue, routes, sessions, .. } = self;
-        (
-            copies,
-            Context {
-                now,
-                unread_us: pauses.unread_us(now.mono_us),
-                arrived: venue.published(),
-                venue,
-                routes,
-                sessions,
-            },
-        )
+        (copies, Context { now, pauses, arrived: venue.published(), venue, routes, sessions })
     }
 
     fn feeds(&mut self, now: Now) -> (&mut Feeds, feeds::Context<'_>) {

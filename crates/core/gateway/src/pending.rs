@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use tidewater_types::detail::Detail;
 use tidewater_types::login::Signatory;
+use tidewater_types::peer::Throttle;
 use tidewater_types::{Class, Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
 
 use crate::ConnectionId;
@@ -38,6 +39,8 @@ pub enum Stage {
     Sent(NodeId),
     /// A batch may hold its key already. It is sent again if that is not committed in time.
     Parked,
+    /// A worker that may not know its key has throttled it. It is refused unless a look-up finds that key.
+    Throttled(Class, Throttle),
     /// Its key is committed, and the client has the ack.
     Acked,
     /// It came after its key's deadline, so only a look-up can answer it.

@@ -121,6 +121,12 @@ impl Intake {
         }
     }
 
+    /// The same for one that is committed already, and so is no longer demand.
+    pub fn learn(&mut self, batch: &Batch) {
+        entries(batch)
+            .for_each(|(key, entry)| _ = self.filter.insert(key, self.filter.print(key, entry), false));
+    }
+
     /// Frees the key of an attempt that the engine refused. Returns it if a copy may be waiting for that attempt.
     pub fn note_refused(&mut self, now_us: Micros, refused: &Refused) -> Option<(SenderId, Key)> {
         if Bug::KeepRefusedKeys.is_planted() {

@@ -205,6 +205,15 @@ impl Worker {
                 // These have been through a disk. A batch from its author has only been through TLS.
                 for batch in batches.into_iter().take_while(Batch::is_intact) {
                     let current = Some(batch.tip.seq) > committed;
+                    // Gateways allow for what a worker missed before it was ready, and for nothing later.
+                    let is_owed = self.owed.iter().any(|&(it, seq)| it == lane && batch.tip.seq <= seq);
+                    if !current
+                        && self.since.is_some()
+                        && !is_owed
+                        && self.batch_store.tip(lane) < batch.tip.seq
+                    {
+                        self.intake.learn(&batch);
+                    }
                     self.receive(
                         now_us,
                         &PackedBatch::of(&batch),
@@ -483,7 +492,11 @@ impl Worker {
         Ok(())
     }
 
+    /// Peers must have the batches first, to know which of the copies that are reported they have counted already.
     fn share_usage(&mut self, now_us: Micros, out: &mut Outbox) {
+        if !self.intake.authors.iter().all(|author| author.is_empty()) {
+            return;
+        }
         self.usage_due_us = now_us + self.timers.pace_us;
         if let Some(usage) = self.intake.admission.take_usage(now_us) {
             out.multicast(self.peers(), ToWorker::Usage(usage));

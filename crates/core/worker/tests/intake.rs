@@ -220,8 +220,7 @@ impl Shards {
 
 /// Its floors are 630 cancels and 350 takes a second.
 #[test]
-#[should_panic(expected = "Throttle")]
-fn known_issue_a_key_that_reaches_three_workers_at_once_uses_its_share_once() {
+fn a_key_that_reaches_three_workers_at_once_uses_its_share_once() {
     let mut shards = Shards::new(2_000);
     for ms in 0..1_000 {
         let now = Now { mono_us: NOW.mono_us + 1_000 * ms, ..NOW };
@@ -408,4 +407,19 @@ fn a_disk_that_hangs_or_is_full_is_given_no_more_of_the_peers_batches() {
         disk.settle();
         assert!((most_bytes / 2..most_bytes).contains(&disk.used_bytes()), "{}", disk.used_bytes());
     }
+}
+
+#[test]
+fn a_batch_that_is_fetched_after_its_commit_makes_retries_duplicates_too() {
+    let worker = &mut restarted_worker();
+    tell(worker, NodeId::Executor(ME), false);
+    let mut body = Vec::new();
+    Routed::write((GatewayId(0), Stamp(0), None), &cancel(2), None, &mut body).unwrap();
+    let (lane, first) = (lane(PEER, LaneKind::Cancels), receive(worker, Tip::default()));
+    let mut progress = first_committed(false);
+    (progress.lanes[3].committed, progress.lanes[3].proposed) = (Some(2), 2);
+    give(worker, NodeId::Primary(ME), ToWorker::Progress(progress.into()));
+    let batches = vec![Batch::new(lane, 0, first, None, body.into())];
+    give(worker, PEERS_WORKER, ToWorker::Fetched { lane, batches });
+    assert!(is_duplicate(worker, 2));
 }

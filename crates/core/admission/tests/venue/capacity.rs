@@ -82,13 +82,14 @@ impl Venue {
             };
             self.figures.pop_front();
             let is_throttling = self.cluster.workers.values().take(2).any(|worker| worker.is_limiting());
-            let busy_part = match self.bottleneck {
-                Bottleneck::Executors => Some(self.busy_part.max(0.25)),
-                Bottleneck::Workers => (backlog_us == 0).then_some(0.25),
-                Bottleneck::Host(_) => Some(1.0),
+            let (backlog_us, workers_us, busy_part) = match self.bottleneck {
+                Bottleneck::Executors => (backlog_us, 0, self.busy_part.max(0.25)),
+                Bottleneck::Workers => (0, backlog_us, 0.25),
+                Bottleneck::Host(_) => (backlog_us, 0, 1.0),
             };
             let done_per_s = self.done_per_s as u32;
-            let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part, is_throttling };
+            let load =
+                tidewater_admission::Load { backlog_us, workers_us, done_per_s, busy_part, is_throttling };
             self.figures.push_back(self.finder.step(now_us, load));
             self.cluster.workers.values_mut().for_each(|worker| worker.set_working_capacity(self.figures[0]));
             self.cluster.engine.working_per_s = self.figures[0];
@@ -175,8 +176,9 @@ fn step(finder: &mut CapacityFinder, span_ms: Range<u64>, load: tidewater_admiss
 
 const THROTTLING: tidewater_admission::Load = tidewater_admission::Load {
     backlog_us: 0,
+    workers_us: 0,
     done_per_s: 500_000,
-    busy_part: Some(1.0),
+    busy_part: 1.0,
     is_throttling: true,
 };
 
@@ -197,7 +199,7 @@ fn short_backlogs_at_executors_that_are_mostly_idle_do_not_wear_the_figure_down(
     for ms in (0..3_000).step_by(100) {
         let backlog_us = if ms % 300 == 0 { 30_000 } else { 0 };
         let done_per_s = figure.min(2_000_000);
-        let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part: Some(0.5), ..THROTTLING };
+        let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part: 0.5, ..THROTTLING };
         figure = step(finder, ms..ms + 100, load).unwrap();
     }
     assert!(figure > 2_000_000, "the figure is {figure}");
@@ -206,7 +208,7 @@ fn short_backlogs_at_executors_that_are_mostly_idle_do_not_wear_the_figure_down(
 #[test]
 fn a_figure_is_given_up_when_it_is_the_ceiling_that_throttles() {
     let finder = &mut CapacityFinder::new(0, PACE_US, Some(500_000));
-    let load = tidewater_admission::Load { busy_part: Some(0.5), ..THROTTLING };
+    let load = tidewater_admission::Load { busy_part: 0.5, ..THROTTLING };
     assert!(step(finder, 0..1_000, load).is_some());
     assert_eq!(step(finder, 1_000..2_000, load), None);
 }
@@ -232,7 +234,7 @@ fn the_figure_rises_while_the_queue_empties_between_long_seals() {
         }
         let backlog_us = if ms % 90 < 80 { 30_000 } else { 0 };
         let load =
-            tidewater_admission::Load { backlog_us, done_per_s: figure, busy_part: Some(0.93), ..THROTTLING };
+            tidewater_admission::Load { backlog_us, done_per_s: figure, busy_part: 0.93, ..THROTTLING };
         figure = finder.step(ms * 1_000, load).unwrap();
     }
     assert!(figure > 600_000, "the figure is {figure}");
@@ -251,4 +253,37 @@ fn a_backlog_that_is_going_by_itself_gets_no_figure_and_one_that_stands_does() {
         });
         assert_eq!(figures.next().is_some(), has_figure);
     }
+}
+
+/// The figure at each millisecond, under a ceiling of 1,000,000. Workers pass it all, with the backlog that goes with it.
+fn figures_of_late_workers(backlog_us: impl Fn(u64, u32) -> u64) -> Vec<u32> {
+    let (mut finder, mut done_per_s) = (CapacityFinder::new(0, PACE_US, None), 1_000_000);
+    Vec::from_iter((0..20_000).map(|ms| {
+        let workers_us = backlog_us(ms, done_per_s);
+        let load = tidewater_admission::Load { workers_us, done_per_s, busy_part: 0.5, ..THROTTLING };
+        done_per_s = finder.step(1_000 * ms, load).unwrap_or(u32::MAX).min(1_000_000);
+        done_per_s
+    }))
+}
+
+#[test]
+fn late_workers_keep_the_capacity_that_they_carry() {
+    for late_us in [120_000, 300_000, 700_000] {
+        let figures = figures_of_late_workers(|ms, _| late_us + late_us / 500 * (ms % 55));
+        let least = |from_ms: usize| *figures[from_ms..].iter().min().unwrap();
+        assert!(
+            least(0) >= 500_000 && least(3_000) >= 950_000,
+            "{} and {} at {late_us} us",
+            least(0),
+            least(3_000)
+        );
+    }
+}
+
+#[test]
+fn late_workers_that_then_become_full_are_relieved() {
+    let full_us = |ms, per_s: u32| if ms < 5_000 { 0 } else { u64::from(per_s.saturating_sub(200_000)) / 2 };
+    let figures = figures_of_late_workers(|ms, per_s| 200_000 + full_us(ms, per_s));
+    let mean_us = figures[10_000..].iter().map(|&it| 200_000 + full_us(10_000, it)).sum::<u64>() / 10_000;
+    assert!(mean_us < 350_000 * 4 / 3, "a backlog of {mean_us} us, where it is 350000 at half the load");
 }

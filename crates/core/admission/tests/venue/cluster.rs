@@ -199,7 +199,9 @@ impl Cluster {
             let now_us = self.clock_us(to);
             let shedder = self.shedders.entry(to).or_default();
             match answer {
-                Answer::Throttle(offer, key, throttle) => shedder.throttled(now_us, offer, key, throttle),
+                Answer::Throttle(offer, key, throttle) => {
+                    shedder.throttled(now_us, offer, (key, key.created()), throttle)
+                }
                 Answer::Ration(ration) => shedder.renew(now_us, ration),
             }
         }

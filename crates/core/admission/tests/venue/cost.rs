@@ -88,7 +88,7 @@ fn a_large_message_at_a_ration_that_was_briefly_small_is_paid_off_at_the_next() 
     let (sender, class, mut shedder) = (SenderId(20), Class::Take, Shedder::default());
     let offer = Offer::new(HolderId(20), sender, class, 1_000);
     let throttle = Throttle { rate_per_s: 400, retry_after_ms: 1, ration_per_s: 80 };
-    shedder.throttled(0, offer, Key::new(0, 0), throttle);
+    shedder.throttled(0, offer, (Key::new(0, 0), 0), throttle);
     let passes = |&ms: &u64| {
         if ms >= 100 {
             shedder.renew(1_000 * ms, Ration { sender, class, share_per_s: 80_000, per_s: 100_000 });

@@ -42,11 +42,17 @@ fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
     assert_stalls_are_made_up(&[100, 150, 200, 300], 900.0);
 }
 
-/// The venue cannot tell it from a silence and then a burst, of which it may admit only 200 ms more than its capacity. So no
-/// venue can keep to 90% around one of over 400 ms.
+/// The venue cannot tell it from a silence and then a burst, of which it may admit only 200 ms more than its capacity. With
+/// nothing made up, it would admit 750 a second.
 #[test]
-fn a_longer_stall_loses_no_more_than_its_own_time() {
-    assert_stalls_are_made_up(&[500], 750.0);
+fn a_longer_stall_is_made_up_in_part() {
+    assert_stalls_are_made_up(&[500], 810.0);
+}
+
+#[test]
+#[should_panic(expected = "around a stall of 500 ms")]
+fn known_issue_a_stall_of_half_a_second_before_the_gateways_is_made_up() {
+    assert_stalls_are_made_up(&[500], 900.0);
 }
 
 fn assert_stalls_are_made_up(lengths_ms: &[u64], least_per_s: f64) {

@@ -225,7 +225,7 @@ fn a_gateway_holds_no_large_message_against_its_sender_for_a_second() {
     shedder.throttled(
         0,
         cancels(200),
-        Key::new(0, 0),
+        (Key::new(0, 0), 0),
         Throttle { rate_per_s: 350, retry_after_ms: 1, ration_per_s: 80 },
     );
     assert!(shedder.judge(100_000, cancels(200), Key::new(100, 0)).is_ok());

@@ -6,8 +6,9 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::cluster::{Cluster, TOPOLOGIES};
 use crate::load::{Load, Route};
+use crate::record::Record;
 
-fn check(seed: u64) {
+fn run(seed: u64) -> Record {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let capacity = 10f64.powf(random.random_range(2.0..4.5));
     let mut next_holder = 2;
@@ -27,19 +28,22 @@ fn check(seed: u64) {
     println!("seed {seed}: capacity {capacity:.0}, round trips of {topology:?} ms");
     let mut cluster = Cluster::new(topology, capacity as u32, &loads);
     cluster.run_until(6_000);
-    cluster.record.assert_promises();
+    cluster.record
 }
 
 #[test]
 fn random_venues_keep_the_promises() {
-    (0..16).filter(|&seed| seed != SMALLEST).for_each(check);
+    (0..16).for_each(|seed| run(seed).assert_promises());
 }
 
-/// Its shares are about one message a second, so debts are still filling after 2 s. It admits 112% in one window.
-const SMALLEST: u64 = 3;
-
+/// Its 67 holders share 179 messages a second, and most keep to their floors in some class.
 #[test]
 #[should_panic(expected = "at a capacity of")]
-fn known_issue_the_smallest_random_venue_keeps_to_its_capacity() {
-    check(SMALLEST);
+fn known_issue_a_tiny_venue_whose_holders_are_near_their_floors_keeps_to_its_capacity() {
+    let record = run(104);
+    for from_ms in (2_000..4_000).step_by(100) {
+        let part = record.venue_admitted_per_s(from_ms..from_ms + 2_000) / f64::from(record.policy.capacity);
+        assert!(part < 1.28, "it has got worse: {part}");
+    }
+    record.assert_promises();
 }

@@ -14,6 +14,8 @@ use crate::spans::SETTLED_MS;
 
 /// Spans that are further behind are still being made of an archive from before there were any.
 const MOST_SPANS_BEHIND: u64 = 2;
+/// So many times fewer of the newest blocks than a span has stay on the disk. By default that is about 100 s.
+const RECENT_PARTS: u64 = 4;
 
 #[derive(Default)]
 pub struct StoredPast {
@@ -158,6 +160,17 @@ impl History {
         self.local.sound.held(kind) | self.local.damaged.held(kind)
     }
 
+    /// The first block and the first fate that stay while there is room, so that a retry does not need the store.
+    fn start_of_recent_past(&self, newest: u64) -> (u64, u64) {
+        let StoredPast { cache, mark, lacks_room, .. } = &self.stored;
+        let kept =
+            cache.as_ref().filter(|_| !lacks_room).map_or(0, |(_, span_blocks)| span_blocks / RECENT_PARTS);
+        let number = newest.saturating_sub(kept).min(mark.number());
+        let header = (number < mark.number()).then(|| self.archived_header(number)).flatten();
+        let shifted = mark.fates_end - mark.fates_end % shift(1);
+        (number, header.map_or(u64::MAX, |it| shifted + it.time.saturating_sub(SETTLED_MS)))
+    }
+
     /// Removes the pieces that lie within what is `confirmed` to be in the store. It keeps the blocks after the number
     /// `restart`, and all while a gap may need a replay. No replay gets past a gap in the input, whose filling may need the room.
     pub fn release(&mut self, confirmed: &[Ranges; 3], restart: u64, newest: u64) {
@@ -169,9 +182,10 @@ impl History {
         {
             return;
         }
+        let (blocks_end, fates_end) = self.start_of_recent_past(newest);
         // Records rest on their input.
         for kind in [Kind::Fates, Kind::Records, Kind::Input] {
-            let end = if kind == Kind::Fates { u64::MAX } else { self.stored.mark.number().min(restart + 1) };
+            let end = if kind == Kind::Fates { fates_end } else { blocks_end.min(restart + 1) };
             let may_go = |piece: &Piece| {
                 piece.end <= end
                     && confirmed[kind as usize].gaps(&piece.range()).next().is_none()

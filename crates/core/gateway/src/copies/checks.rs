@@ -31,6 +31,14 @@ impl Copies {
             };
             self.checks.get(PREFETCHED_COPIES).inspect(|&&(_, later)| self.pending.prefetch_copy(later));
             let Some(copy) = self.pending.get(ticket) else { continue };
+            // A throttle must come in time, even if the executor is slow.
+            if let Stage::Throttled(class, throttle) = copy.stage
+                && now_us + cx.venue.check_every_us() >= copy.arrived_us + cx.venue.refusable_us
+            {
+                self.throttle(ticket, class, throttle, cx);
+                self.checks.push_back((now_us + cx.venue.check_every_us(), ticket));
+                continue;
+            }
             let stranded = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.outage_us;
             // Blocks and heartbeats still come when only what this gateway sends is being lost. A slow
             // executor is another matter, so this counts only once it has run the commits of that time.
@@ -63,7 +71,7 @@ impl Copies {
                 // Word is on its way for what was sent or asked. Asking would only slow a slow executor more.
                 let expects_word = match copy.stage {
                     Stage::Held | Stage::Sent(_) => copy.entry.key.deadline() >= cx.venue.committed_time(),
-                    Stage::Overdue => true,
+                    Stage::Overdue | Stage::Throttled(..) => true,
                     Stage::Parked | Stage::Acked => false,
                 };
                 if !expects_word || out_of_time {

@@ -30,6 +30,7 @@ impl Copies {
             self.queues.push(Dispatch::new(shard as u8, self.queues[0].serial));
         }
         let Some(before) = before else { return };
+        self.unknown_keys.note_dealt(cx.now.mono_us);
         self.queues.iter_mut().for_each(Dispatch::clear);
         let is_to_send = |copy: &Copy| match copy.stage {
             Stage::Sent(_) => copy.holder.shard(before) != cx.routes.shard(copy.holder),

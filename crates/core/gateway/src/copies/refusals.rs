@@ -8,12 +8,19 @@ use tidewater_policy::planted::Bug;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Decline, Refused, Throttle};
-use tidewater_types::{Key, NodeId, Refusal, SenderId};
+use tidewater_types::{Class, Key, NodeId, Refusal, SenderId};
 
 use super::{Context, Copies};
 use crate::hedges::Attempt;
 use crate::pending::{Stage, Ticket};
 use crate::retries::Retry;
+
+/// Who turned an attempt away. The engine knows every key.
+#[derive(Clone, Copy)]
+enum Judge {
+    Worker(NodeId),
+    Engine,
+}
 
 impl Copies {
     /// It may come from any executor, more than once, and after later attempts at the same key.
@@ -38,10 +45,10 @@ impl Copies {
                         copy.insist = true;
                         self.hold(ticket, cx);
                     } else {
-                        self.declined(worker, ticket, decline, cx);
+                        self.end_attempt(Judge::Engine, worker, ticket, decline, cx);
                     }
                 }
-                _ => self.end_hedge(ticket, |it| it.serial == serial, decline, cx),
+                _ => self.end_hedge(Judge::Engine, ticket, |it| it.serial == serial, decline, cx),
             }
         }
         self.same_key = tickets;
@@ -69,50 +76,90 @@ impl Copies {
     }
 
     pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
+        self.end_attempt(Judge::Worker(worker), worker, ticket, decline, cx);
+    }
+
+    fn end_attempt(
+        &mut self,
+        judge: Judge,
+        worker: NodeId,
+        ticket: Ticket,
+        decline: Decline,
+        cx: &mut Context,
+    ) {
         let Some(copy) = self.pending.get(ticket) else { return };
         if copy.stage != Stage::Sent(worker) {
-            return self.end_hedge(ticket, |it| it.worker == worker, decline, cx);
+            return self.end_hedge(judge, ticket, |it| it.worker == worker, decline, cx);
         }
         if let Some(spare) = copy.hedges.take_spare() {
             return Self::wait_for(spare, ticket, copy, cx);
         }
-        if let Decline::Throttled(class, throttle) = decline {
-            self.shedder.throttled(
-                cx.now.mono_us,
-                Offer::of(copy.holder, &copy.entry, class),
-                copy.entry.key,
-                throttle,
-            );
-            if copy.entry.action.keep_only_cancels() {
-                return self.hold(ticket, cx);
-            }
-        }
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
-            Decline::Throttled(class, throttle) if !copy.hedges.is_in_doubt() => {
-                self.finish(
-                    ticket,
-                    Verdict::Refused(self.full_disks.refusal(cx.now.mono_us, class, throttle)),
-                    cx,
-                );
-            }
-            // A throttled copy that an earlier worker may have batched waits like any other duplicate.
-            Decline::Throttled(..) | Decline::Duplicate => {
-                if copy.retry.is_none() && !copy.hedges.is_in_doubt() {
-                    if !self.retries.enter(copy.holder, Retry::Batched) {
-                        return self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx);
-                    }
-                    copy.retry = Some(Retry::Batched);
-                }
-                (copy.stage, copy.since_us, copy.duplicate) = (Stage::Parked, cx.now.mono_us, true);
-                self.look_up(ticket);
+            Decline::Duplicate => self.park(ticket, cx),
+            Decline::Throttled(class, throttle) => {
+                self.throttle_unless_run(judge, ticket, (class, throttle), cx)
             }
         }
+    }
+
+    fn throttle_unless_run(
+        &mut self,
+        judge: Judge,
+        ticket: Ticket,
+        (class, throttle): (Class, Throttle),
+        cx: &mut Context,
+    ) {
+        let copy = self.pending.get(ticket).expect("the caller found it");
+        if let Judge::Worker(worker) = judge
+            && self.unknown_keys.include(worker, copy)
+            && !copy.hedges.is_in_doubt()
+            && (copy.retry.is_some() || self.retries.enter(copy.holder, Retry::Batched))
+        {
+            (copy.stage, copy.since_us) = (Stage::Throttled(class, throttle), cx.now.mono_us);
+            (copy.retry, copy.duplicate) = (Some(Retry::Batched), true);
+            self.look_up(ticket);
+        } else {
+            self.throttle(ticket, class, throttle, cx);
+        }
+    }
+
+    pub(super) fn throttle(&mut self, ticket: Ticket, class: Class, throttle: Throttle, cx: &mut Context) {
+        let copy = self.pending.get(ticket).expect("the caller found it");
+        let offer = Offer { waited_us: copy.unread_us, ..Offer::of(copy.holder, &copy.entry, class) };
+        let arrived = copy.arrived_time.saturating_sub((copy.unread_us / 1_000).into());
+        self.shedder.throttled(cx.now.mono_us, offer, (copy.entry.key, arrived), throttle);
+        copy.duplicate &= !matches!(copy.stage, Stage::Throttled(..));
+        if copy.entry.action.keep_only_cancels() {
+            self.hold(ticket, cx);
+        } else if copy.hedges.is_in_doubt() {
+            // An earlier worker may have batched it, so it waits like any other duplicate.
+            self.park(ticket, cx);
+        } else {
+            self.finish(
+                ticket,
+                Verdict::Refused(self.full_disks.refusal(cx.now.mono_us, class, throttle)),
+                cx,
+            );
+        }
+    }
+
+    fn park(&mut self, ticket: Ticket, cx: &mut Context) {
+        let copy = self.pending.get(ticket).expect("the caller found it");
+        if copy.retry.is_none() && !copy.hedges.is_in_doubt() {
+            if !self.retries.enter(copy.holder, Retry::Batched) {
+                return self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx);
+            }
+            copy.retry = Some(Retry::Batched);
+        }
+        (copy.stage, copy.since_us, copy.duplicate) = (Stage::Parked, cx.now.mono_us, true);
+        self.look_up(ticket);
     }
 
     /// For an attempt that the copy was not waiting for.
     fn end_hedge(
         &mut self,
+        judge: Judge,
         ticket: Ticket,
         is_it: impl Fn(&Attempt) -> bool,
         decline: Decline,
@@ -123,11 +170,8 @@ impl Copies {
             && copy.hedges.is_empty()
             && let (Stage::Held | Stage::Parked, Decline::Throttled(class, throttle)) = (copy.stage, decline)
         {
-            self.finish(
-                ticket,
-                Verdict::Refused(self.full_disks.refusal(cx.now.mono_us, class, throttle)),
-                cx,
-            );
+            copy.duplicate = false;
+            self.throttle_unless_run(judge, ticket, (class, throttle), cx);
         }
     }
 }

@@ -160,7 +160,13 @@ impl Machine for Gateway {
         }
         let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
         match message {
-            ToGateway::Health { healthy } => peers.set_fit(from, healthy),
+            ToGateway::Health { healthy } => {
+                let was_fit = peers.rank(from).is_some_and(|rank| peers.is_fit(rank));
+                peers.set_fit(from, healthy);
+                if healthy && !was_fit {
+                    self.copies.unknown_keys.note_ready(now.mono_us, from);
+                }
+            }
             ToGateway::Clock(reading) => self.venue.hear_clock(now, reading),
             ToGateway::DisksFull(height, are_full) => {
                 self.copies.full_disks.hear(now.mono_us, height, are_full)

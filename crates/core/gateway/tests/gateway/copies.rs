@@ -173,21 +173,6 @@ fn so_is_one_whose_outcome_was_published_before_it_came() {
     assert_eq!(rig.verdicts(), [(1, Verdict::Outcome { outcome, duplicate: true })]);
 }
 
-/// A worker that has just started does not know the key, and judges the retry for its share.
-#[test]
-#[should_panic(expected = "the retry was throttled")]
-fn known_issue_a_retry_gets_its_outcome_though_a_worker_throttles_it() {
-    let mut rig = Rig::new();
-    let entry = rig.cancel();
-    rig.fates.insert((ALICE, entry.key), ran(&entry));
-    rig.run_ms(2_000);
-    rig.submit(1, &entry);
-    let sent = rig.submission();
-    rig.decline(&sent, THROTTLED);
-    rig.run_ms(100);
-    assert_eq!(rig.verdicts(), [(1, outcome(true))], "the retry was throttled");
-}
-
 #[test]
 fn a_key_past_its_deadline_is_answered_by_look_up() {
     let mut rig = Rig::new();
@@ -359,6 +344,7 @@ fn watermarks_trail_further_while_a_crowd_logs_in_to_a_new_gateway() {
 #[test]
 fn a_throttled_mass_quote_goes_on_as_its_cancels() {
     let mut rig = Rig::new();
+    rig.run_ms(1_000);
     let (account, market, bids) = (AccountId(0), MarketId(0), vec![(Price(9), Size(1))]);
     let action =
         Action::Quote(orders::Ladder { account, market, bids, asks: Vec::new(), cancels_only: false }.into());

@@ -16,4 +16,5 @@ mod refusals;
 mod rig;
 mod sessions;
 mod sick_replicas;
+mod throttles;
 mod traffic;

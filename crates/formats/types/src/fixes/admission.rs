@@ -12,6 +12,10 @@ fixes! {
     PullIsFree,
     /// A key that keeps to its part waits for no other key's large message.
     QuietKeyGoesAhead,
+    /// A take that waited has credit for its steps only from before it arrived.
+    StepsKeepTheirTurn,
     /// A stop that is not reduce-only fires by its holder's debt, and has no floor.
     StopWaitsForShare,
+    /// Where shares are tiny, holders' turns are staggered.
+    TinySharesFit,
 }

@@ -51,25 +51,46 @@ impl Story<'_> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_config::Topology;
+
     use super::*;
+    use crate::MS;
     use crate::scenario::Profile;
 
-    /// The disks have let go of these keys' fates, so the gateway waits for the store, and then says `unavailable`.
+    /// The keys run just before a span ends, and are retried once every disk has begun to let go of that span.
     #[test]
-    #[should_panic(expected = "broken: wrongly_throttled")]
-    fn known_issue_an_old_key_gets_its_outcome_while_the_store_is_down() {
+    fn an_old_key_gets_its_outcome_while_the_store_is_down() {
+        const SPAN_BLOCKS: u64 = 1_024;
         let (mut scenario, random) = crate::story::draw(221, Profile::Calm);
         scenario.add_a_store();
+        scenario.set_topology(Topology::Metro);
+        scenario.retention.span_blocks = Some(SPAN_BLOCKS);
         let mut story = Story::new(&scenario, random);
-        story.play(None).unwrap();
+        story.world.heal_store();
+        story.found().unwrap();
+        let newest = |world: &World| world.witness.newest.height.number();
+        let first = SPAN_BLOCKS - 150;
+        story.world.run_until("most of a span", 200_000 * MS, |world| newest(world) >= first).unwrap();
+        let earlier = story.world.clients.intents.len();
+        story.trade(None).unwrap();
+        let tickets = earlier..story.world.clients.intents.len();
+        story.demand_progress().unwrap();
+        story.settle_old_keys().unwrap();
+        assert!(tickets.len() > 100 && newest(&story.world) < SPAN_BLOCKS, "the span lacks the keys");
+        let has_let_go = |world: &mut World| {
+            metrics(world, "archive_oldest_block").iter().all(|&oldest| oldest > SPAN_BLOCKS / 2)
+        };
+        story.world.run_until("every disk to let go of the span", 20_000 * MS, has_let_go).unwrap();
+
         let (now_us, world) = (story.world.now_us(), &mut story.world);
-        (0..world.clients.intents.len()).step_by(10).for_each(|ticket| world.clients.send(now_us, ticket));
+        tickets.step_by(10).for_each(|ticket| world.clients.send(now_us, ticket));
         story
             .wait_for("the retries to be answered", |world, _| {
                 scenario.store.iter().for_each(|store| store.set_down(true));
                 world.clients.is_idle()
             })
             .unwrap();
+        story.close_books().unwrap();
         let outcome = story.judge(None);
         assert!(outcome.failure.is_none(), "{outcome}");
     }

@@ -1,6 +1,6 @@
-//! Promises that admission still breaks. Each test first bounds how badly, and so fails for good if that gets worse.
+//! Shares hold though the engine sees copies seldom, or long after they came.
 
-use tidewater_admission::{CapacityFinder, Offer};
+use tidewater_admission::Offer;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
 use crate::cluster::{CONTINENTAL, Cluster, Worker};
@@ -14,8 +14,7 @@ fn offer(holder: u32, class: Class, cost: u32) -> Offer {
 
 /// Workers pass a large message only every 3 s, so the engine leaves most of their senders out of its crowd.
 #[test]
-#[should_panic(expected = "the floor was too high")]
-fn known_issue_senders_of_large_messages_count_in_the_crowd() {
+fn senders_of_large_messages_count_in_the_crowd() {
     let loads = [Load::new(2..11, 1_800.0, CANCELS), Load::new([11], 3_000.0, [1.0, 0.0, 1.0, 1.0])];
     let mut cluster = Cluster::new(CONTINENTAL, 2_000, &loads);
     for ms in (0..15_000).step_by(25) {
@@ -25,30 +24,25 @@ fn known_issue_senders_of_large_messages_count_in_the_crowd() {
         }
     }
     let shares = cluster.record.admitted_per_s(2..11, Class::Cancel, 5_000..15_000) / 450.0;
-    assert!(shares < 1.45, "it has got worse: {shares} shares");
     assert!(shares < 1.1, "the floor was too high: {shares} shares");
 }
 
-/// A gateway gives all that it reads after a freeze the same wait, though the last came 2.3 s after the rest.
+/// The gateway tells by its key that the last came 2.3 s after the rest.
 #[test]
-#[should_panic(expected = "the lone cancel was throttled")]
-fn known_issue_a_lone_cancel_runs_though_it_lay_unread_behind_an_old_burst() {
+fn a_lone_cancel_runs_though_it_lay_unread_behind_an_old_burst() {
     let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[]);
     let unread = Offer { waited_us: 3_300_000, ..offer(2, Class::Cancel, 1) };
     for ms in 4_000..4_100 {
         cluster.run_until(ms);
         (0..180).for_each(|_| _ = cluster.admit(HOME, unread));
     }
-    let has_run = cluster.admit(HOME, unread);
-    cluster.run_until(4_200);
-    assert!(cluster.admit(HOME, offer(2, Class::Cancel, 1)), "it has got worse: a retry was refused too");
+    let has_run = cluster.admit(HOME, Offer { waited_us: 1_000_000, ..unread });
     assert!(has_run, "the lone cancel was throttled");
 }
 
 /// Debts run out in a stall, so each holder has the credit of one that is alone.
 #[test]
-#[should_panic(expected = "the first takes got the credit")]
-fn known_issue_costly_takers_split_the_capacity_of_a_stall_evenly() {
+fn costly_takers_split_the_capacity_of_a_stall_evenly() {
     let (mut engine, mut got) = (Cluster::new(CONTINENTAL, 20_000, &[]).engine, [0; 4]);
     let mut sent_ms = (0..).step_by(4).peekable();
     for ms in (0..5_200).step_by(2) {
@@ -64,24 +58,7 @@ fn known_issue_costly_takers_split_the_capacity_of_a_stall_evenly() {
             }
         }
     }
-    assert!(got.iter().all(|it| (8_000..14_000).contains(it)), "it has got worse: {got:?}");
-    assert!(got.iter().all(|it| (9_000..11_000).contains(it)), "the first takes got the credit: {got:?}");
-}
-
-/// Their turns are 50 ms late whatever is admitted, and they pass all of it.
-#[test]
-#[should_panic(expected = "the capacity fell")]
-fn known_issue_late_workers_keep_the_capacity_that_they_carry() {
-    let (mut finder, mut figure) = (CapacityFinder::new(0, 2_000, None), 1_000_000);
-    for ms in 0..7_000 {
-        let load = tidewater_admission::Load {
-            backlog_us: 300_000,
-            done_per_s: figure,
-            busy_part: None,
-            is_throttling: true,
-        };
-        figure = finder.step(1_000 * ms, load).unwrap_or(1_000_000);
-    }
-    assert!(figure >= 100_000, "it has got worse: {figure}");
-    assert!(figure >= 300_000, "the capacity fell to {figure}");
+    let total: u32 = got.iter().sum();
+    assert!((36_000..44_000).contains(&total), "{total} were admitted, of a capacity of 40000");
+    assert!(got.iter().all(|it| it.abs_diff(total / 4) < 500), "the first takes got the credit: {got:?}");
 }

@@ -1,0 +1,82 @@
+//! Copies that look like a flood's, and must not be throttled.
+
+use tidewater_types::client::Verdict;
+use tidewater_types::peer::{Decline, ToGateway};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const REFUSAL: Verdict =
+    Verdict::Refused(Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 });
+
+/// A worker that has just started does not know the key, and judges the retry for its share.
+#[test]
+fn a_retry_gets_its_outcome_though_a_worker_throttles_it() {
+    let mut rig = Rig::new();
+    let entry = rig.cancel();
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    rig.run_ms(2_000);
+    rig.submit(1, &entry);
+    let sent = rig.submission();
+    rig.decline(&sent, THROTTLED);
+    rig.run_ms(100);
+    assert_eq!(rig.verdicts(), [(1, outcome(true))], "the retry was throttled");
+}
+
+#[test]
+fn only_keys_from_before_a_workers_start_are_looked_up_for_its_throttles() {
+    let mut rig = Rig::new();
+    rig.run_ms(3_000);
+    let [done, unsent] = [(); 2].map(|()| rig.cancel());
+    rig.fates.insert((ALICE, done.key), ran(&done));
+    [false, true].into_iter().for_each(|healthy| rig.hear(worker(0), ToGateway::Health { healthy }));
+    rig.run_ms(1_100);
+    let new = rig.cancel();
+    for (id, entry) in (1..).zip([done, unsent, new]) {
+        rig.submit(id, &entry);
+        let sent = rig.submission();
+        rig.decline(&sent, THROTTLED);
+        rig.run_ms(2);
+    }
+    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, REFUSAL), (3, REFUSAL)]);
+    assert_eq!(rig.metric("gateway_lookups_total"), 2.0);
+}
+
+#[test]
+fn a_ration_spares_keys_from_before_it_though_they_rise() {
+    let mut rig = Rig::new();
+    rig.run_ms(2_000);
+    let [unsent, done] = [(); 2].map(|()| rig.cancel());
+    rig.fates.insert((ALICE, done.key), ran(&done));
+    rig.run_ms(500);
+    rig.submit(1, &unsent);
+    let sent = rig.submission();
+    rig.decline(&sent, throttled(125));
+    rig.submit(2, &done);
+    let sent = rig.submission();
+    rig.decline(&sent, Decline::Duplicate);
+    rig.run_ms(2);
+    assert_eq!(rig.verdicts(), [(1, REFUSAL), (2, outcome(true))]);
+}
+
+/// The burst came as the gateway froze, and the cancel 3 s later. Their sender's clock may be fast.
+#[test]
+fn a_lone_cancel_is_told_from_an_old_burst_that_it_lay_unread_behind() {
+    for lead_ms in [0, 900] {
+        let mut rig = Rig::new();
+        rig.run_ms(2_000);
+        let froze_ms = rig.venue_ms() + lead_ms;
+        let [first, second, lone] =
+            [0, 1, 3_000].map(|ms| Entry { key: Key::new(froze_ms + ms, 1), ..rig.cancel() });
+        rig.now.mono_us += 3_300_000;
+        rig.run_ms(20);
+        rig.submit(1, &first);
+        let burst = rig.submission();
+        rig.decline(&burst, throttled(125));
+        rig.submit(2, &second);
+        rig.submit(3, &lone);
+        assert!(rig.verdicts().iter().all(|&(id, _)| id != 3), "the lone cancel was throttled");
+        let later_us = burst.1.unread_us - rig.submissions.pop().unwrap().1.unread_us;
+        assert!(later_us.abs_diff(3_000_000) < 100_000, "it counts as {later_us} us after the burst");
+    }
+}

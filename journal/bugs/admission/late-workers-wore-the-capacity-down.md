@@ -1,0 +1,18 @@
+# Workers on a busy host took the capacity down tenfold
+
+**Found by** an independent test of admission, by a model that had not written it.
+
+**How it showed.** With workers stopped for 50 ms in every 55, the capacity fell from 1,000,000 to 100,000 in 5 s. Waits
+stayed the same.
+
+**Cause.** Under a backlog, what gets done was taken for the speed. Late workers pass all that is admitted, so that was only
+the last figure.
+
+**Fix.** For workers' sake the figure first falls to half, for 0.8 s. It falls further only if their backlog grows or they do
+not pass that much. A backlog that stands still stops counting, and the figure goes back. I also tried halving again whenever
+the cut had lowered the backlog from its peak. It changed no result, and one noisy peak would set it off.
+
+**Cost.** Full workers get a cut of over half up to 0.8 s later, unless their backlog passes 1 s. Workers may stay a quarter
+later than they are at half the load.
+
+**Tests:** `late_workers_keep_the_capacity_that_they_carry` and `late_workers_that_then_become_full_are_relieved`.
