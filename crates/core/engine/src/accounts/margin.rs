@@ -83,12 +83,14 @@ pub struct Checked {
     taker_fee_ppm: i32,
     /// So that all those checks read the pool's positions once.
     means: OnceCell<Means>,
+    /// Likewise, its unpaid funding and what its stale markets hold back.
+    withheld: OnceCell<(i128, i128)>,
 }
 
 impl Checked {
     #[inline]
     pub fn new(terms: Order, taker_fee_ppm: i32) -> Self {
-        Self { terms, taker_fee_ppm, means: OnceCell::new() }
+        Self { terms, taker_fee_ppm, means: OnceCell::new(), withheld: OnceCell::new() }
     }
 }
 
@@ -123,12 +125,14 @@ impl Accounts {
             false => loss_at(market, order, price, lots),
         };
         let added = added_margin(market, &before, side, lots);
-        let needed = added + loss + self.debtors().owed_by(order.account.into(), self, markets);
+        let &(owed, held) = order.withheld.get_or_init(|| {
+            (self.debtors().owed_by(order.account.into(), self, markets), self.held_for_stale(markets, order.account))
+        });
+        let needed = added + loss + owed;
         unless_lacking(needed - self.least_free(markets, order.account, needed)).or_else(|lacking| {
             let may_close = only_closes && self.check_closing(markets, order, &before, price, lots).is_ok();
             if may_close { Ok(()) } else { Err(lacking) }
         })?;
-        let held = self.held_for_stale(markets, order.account);
         let is_safe = held == 0
             || only_closes && market.is_thrifty(side, price)
             || needed + held <= self.standing(markets, order.account.into()).free();

@@ -34,7 +34,7 @@ const MANY: RangeInclusive<u16> = 12..=32;
 const STAKE: i128 = 10_000 * DOLLAR;
 const SAVINGS: i128 = 100_000_000 * DOLLAR;
 const HOUR_MS: u64 = 3_600_000;
-const THREADS: u64 = 6;
+const THREADS: u64 = 4;
 
 struct Search {
     seed: u64,
