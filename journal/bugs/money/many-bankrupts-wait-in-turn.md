@@ -6,7 +6,7 @@
 
 **Cause.** Each one's 2 s began at its own first turn, and those that were waiting used up the blocks' turns.
 
-**Fix.** Under rules 5 the wait counts from when liquidation first left their market unsettled.
+**Fix.** Under rules 5 the wait counts from the first such wait since their market was last settled.
 
 **Cost.** An account that goes bankrupt late in another's wait gets only the rest of it, unless it is sound at the newest prices.
 

@@ -126,7 +126,10 @@ impl Accounts {
         };
         let added = added_margin(market, &before, side, lots);
         let &(owed, held) = order.withheld.get_or_init(|| {
-            (self.debtors().owed_by(order.account.into(), self, markets), self.held_for_stale(markets, order.account))
+            (
+                self.debtors().owed_by(order.account.into(), self, markets),
+                self.held_for_stale(markets, order.account),
+            )
         });
         let needed = added + loss + owed;
         unless_lacking(needed - self.least_free(markets, order.account, needed)).or_else(|lacking| {

@@ -124,9 +124,7 @@ impl RiskPass<'_> {
         if self.markets.iter().all(|it| it.winners().is_none()) {
             self.risk.cut = CutAccounts::default();
         }
-        if self.block.has(MoneyFix::BankruptWaitsOnce) {
-            self.note_unsettled();
-        }
+        self.forget_waits();
         self.tend_pledges();
         self.settle_delisted();
     }

@@ -39,8 +39,8 @@ pub struct Risk {
     settling: SettlingBudget,
     turns: Turns,
     cut: CutAccounts,
-    /// Since when liquidation has been leaving each of these markets unsettled.
-    unsettled_since: BTreeMap<MarketId, UnixMillis>,
+    /// When the first of each unsettled market's bankrupt losers began to wait for prices.
+    waits: BTreeMap<MarketId, UnixMillis>,
 
     // Local to this engine.
     liquidations: u64,
@@ -53,7 +53,7 @@ impl Risk {
         visit("settling", &mut Whole(&mut self.settling));
         visit("liquidation_turns", &mut Whole(&mut self.turns));
         visit("cut_accounts", &mut Whole(&mut self.cut));
-        visit("unsettled_since", &mut Whole(&mut self.unsettled_since));
+        visit("waits_by_market", &mut Whole(&mut self.waits));
     }
 
     pub fn derive(&self, accounts: &mut Accounts, markets: &Markets) {

@@ -232,6 +232,12 @@ fn an_order_that_replaces_itself_has_the_models_records() {
     run(58_522);
 }
 
+/// At the last time that there is, a proposal is made, and has not expired when it is sent again.
+#[test]
+fn a_proposal_at_the_end_of_time_has_the_models_records() {
+    run(203_119);
+}
+
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {

@@ -2,7 +2,7 @@
 
 fixes! {
     MoneyFix:
-    /// A bankrupt pool's wait for pending prices counts from when its market was first left unsettled.
+    /// A bankrupt pool's wait for pending prices counts from when the first in its market began.
     BankruptWaitsOnce,
     /// Cover that was cut to a quarter of the fund returns as the fund grows.
     CoverReturns,

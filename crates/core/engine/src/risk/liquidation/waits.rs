@@ -1,5 +1,7 @@
 //! When a pool's liquidation waits for the next prices.
 
+use std::mem;
+
 use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Price, Side};
 
@@ -48,17 +50,18 @@ impl RiskPass<'_> {
             && (!self.block.has(MoneyFix::BankruptWaitsOnce) || self.waited_ms(pool) < NEXT_PRICE_WAIT_MS)
     }
 
-    /// All the bankrupt losers of a market wait together, however many blocks it takes to find them.
-    fn waited_ms(&self, pool: Pool) -> u64 {
-        let losing = self.accounts.positions_in(pool).filter(|&(slot, _)| self.loss_of(slot) > 0);
-        let since = losing.filter_map(|(_, it)| self.risk.unsettled_since.get(&it.market)).min();
-        since.map_or(0, |&since| self.now.saturating_sub(since))
+    /// All the bankrupt losers of a market wait together, however many blocks it takes to find them. The first call begins that.
+    fn waited_ms(&mut self, pool: Pool) -> u64 {
+        let positions = self.accounts.positions_in(pool).map(|(_, it)| it);
+        let losing = positions.filter(|it| it.unsettled_loss(&self.markets[it.market]) > 0);
+        let since = losing.map(|it| *self.risk.waits.entry(it.market).or_insert(self.now)).min();
+        since.map_or(0, |since| self.now.saturating_sub(since))
     }
 
     /// Call it after a block's liquidations.
-    pub(super) fn note_unsettled(&mut self) {
-        let left = self.markets.iter().filter(|it| it.winners().is_some() && self.liquidates_in(it.id));
-        let since = |id| *self.risk.unsettled_since.get(&id).unwrap_or(&self.now);
-        self.risk.unsettled_since = left.map(|it| (it.id, since(it.id))).collect();
+    pub(super) fn forget_waits(&mut self) {
+        let mut waits = mem::take(&mut self.risk.waits);
+        waits.retain(|&id, _| self.markets[id].winners().is_some() && self.liquidates_in(id));
+        self.risk.waits = waits;
     }
 }

@@ -136,12 +136,11 @@ impl Exchange {
         let amount = if sender.0 == 0 { amount.unwrap_or(0) } else { amount? };
         if amount > 0 {
             ensure(!self.controls.unconfirmed, Stopped)?;
-            let all = self.operators.ended.iter().map(|(it, at)| (it, *at));
-            let mut all = all.chain(self.operators.proposals.iter().map(|it| (it, u64::MAX)));
-            let is_between = |end: u64| key.created() < end && end <= self.now;
-            let is_late = all.any(|(it, at)| {
-                it.operation == *operation && is_between(at.min(it.expires.saturating_add(1)))
-            });
+            let all = self.operators.ended.iter().map(|(it, at)| (it, u128::from(*at)));
+            let mut all = all.chain(self.operators.proposals.iter().map(|it| (it, u128::MAX)));
+            let is_between = |end: u128| u128::from(key.created()) < end && end <= self.now.into();
+            let is_late = all
+                .any(|(it, at)| it.operation == *operation && is_between(at.min(u128::from(it.expires) + 1)));
             ensure(!is_late, UnknownProposal)?;
         }
         let proposer = self.proposals().into_iter().find(|it| it.operation == *operation).map(|it| it.by);

@@ -320,9 +320,7 @@ impl Exchange {
             self.cut_accounts.clear();
         }
         for id in self.market_ids() {
-            if self.liquidates_in(id) && !self.market(id).is_frozen && self.market(id).moved() != 0 {
-                self.controls.waits.entry(id).or_insert(self.now);
-            } else {
+            if !self.liquidates_in(id) || self.market(id).is_frozen || self.market(id).moved() == 0 {
                 self.controls.waits.remove(&id);
             }
         }
@@ -334,9 +332,11 @@ impl Exchange {
         }
     }
 
-    fn waited(&self, account: AccountId) -> u64 {
-        let its = self.controls.waits.iter().filter(|it| self.loss(account, *it.0) > 0);
-        its.map(|(_, since)| self.now - since).fold(0, u64::max)
+    fn waited(&mut self, account: AccountId) -> u64 {
+        let its = Vec::from_iter(self.market_ids().into_iter().filter(|&id| self.loss(account, id) > 0));
+        its.into_iter()
+            .map(|id| self.now - *self.controls.waits.entry(id).or_insert(self.now))
+            .fold(0, u64::max)
     }
 
     fn take_turns(&mut self, mut accounts: Vec<AccountId>, unfinished: &mut BTreeSet<AccountId>) {
