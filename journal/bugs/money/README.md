@@ -76,5 +76,6 @@
 | Two wrong oracles of five set a new market's mark | [two-of-five-oracles-set-the-mark](two-of-five-oracles-set-the-mark.md) |
 | Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](two-owners-on-opposite-sides.md) |
 | Stops and tiers kept the mistakes of rules 4 after the upgrade | [upgrade-keeps-old-stops-and-tiers](upgrade-keeps-old-stops-and-tiers.md) |
+| A stop for the whole position showed a size that it would not trade | [whole-stop-shows-a-remainder](whole-stop-shows-a-remainder.md) |
 | The margin view showed money as withdrawable that was not | [withdrawable-was-not](withdrawable-was-not.md) |
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |

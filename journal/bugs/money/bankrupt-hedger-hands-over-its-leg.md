@@ -7,9 +7,10 @@ outsider missed.
 
 **Cause.** Deleveraging offered every position to the book at the mark.
 
-**Fix.** Under rules 5 a position that a pending price favours is not offered, and closes against all its opposite holders. An account that
-such prices would make sound [waits for them](slip-in-a-jump-liquidates.md) first, so the outsider now gets the 300,000.
+**Fix.** Under rules 5 such a position stays open, and what the account is given elsewhere is a pledge. If the price acts, its gain repays
+that. An account that the price would make sound [waits for it](slip-in-a-jump-liquidates.md) first. The first version closed the position
+against its opposite holders. A second test showed that one wrong price then closed their sound positions, past a bid at the mark.
 
-**Cost.** A few more forced fills in a crash.
+**Cost.** More pledges in a crash. A position that has lost, and whose rebound is pending, must still close, and skips the book.
 
 **Test.** `fixes::money::pending_gain_is_not_sold` and `money::pending` in the engine's tests.

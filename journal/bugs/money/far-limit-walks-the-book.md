@@ -11,6 +11,7 @@ orders, and counted every order as one to trade with.
 **Fix.** It runs only for an order that falls short, reads at most 64 orders, and leaves out the taker's own. A reduce-only order that has
 met over eight takes what it can, since a rejection would leave that walk unpaid.
 
-**Cost.** More than 64 orders beyond the margin count as something to trade with, even if all are dead or its own.
+**Cost.** Past 64 orders it goes by their lots, and only while no order in the venue is dead. Otherwise it takes what it can. The first
+version rejected it there, which a second test showed to be wrong for cancelled bids.
 
 **Test.** `fixes::orders::limit_is_kept` in the engine's tests.

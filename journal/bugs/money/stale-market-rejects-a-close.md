@@ -8,8 +8,8 @@ far off.
 **Cause.** Two fixes met. One moves in the limit of such an order, and the other rejects an order that would have to trade beyond its moved
 limit.
 
-**Fix.** Under rules 5, an order that only closes takes what the stale market allows, unless it is fill-or-kill. No deposit short of the
-stale position's whole value would have let it through.
+**Fix.** Under rules 5, an order that only closes takes what it can while its pool is in a stale market, unless it is fill-or-kill. The
+first version asked that its limit had moved all the way in, so a second test found that a slightly richer account was still rejected.
 
 **Cost.** None.
 

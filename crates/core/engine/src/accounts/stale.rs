@@ -5,7 +5,7 @@
 //! that has less can still close its other positions, near their marks.
 
 use tidewater_types::fixes::MoneyFix;
-use tidewater_types::{AccountId, Order, Price, Rejection, Side};
+use tidewater_types::{AccountId, Price, Rejection, Side};
 
 use super::Accounts;
 use super::pool::Pool;
@@ -14,7 +14,7 @@ use crate::markets::{Market, Markets, div_up, reaches};
 
 impl Market {
     /// The worst price at which such a pool may close. It loses no more by that than a liquidation's penalty, to the next tick.
-    pub(super) fn thrifty_limit(&self, side: Side) -> Price {
+    fn thrifty_limit(&self, side: Side) -> Price {
         self.worse_by(side, div_up(self.maintenance.into(), 2 * i128::from(self.tick_value)))
     }
 
@@ -41,17 +41,15 @@ impl Accounts {
         if markets.has(MoneyFix::StaleBindsTrades) { self.stale_risk(markets, account.into()) } else { 0 }
     }
 
-    /// Whether `price` is just where a stale market stops the order, if that closes a position.
-    pub fn is_stale_limit(&self, markets: &Markets, order: &Order, price: Price) -> bool {
-        price == markets[order.market].thrifty_limit(order.side)
-            && self.stale_risk(markets, self.pool_of(order.account, order.market)) > 0
+    pub fn holds_stale(&self, markets: &Markets, pool: Pool) -> bool {
+        self.stale_risk(markets, pool) > 0
     }
 
     /// The most that may leave a pool which has so much `free` margin once its funding is paid.
     ///
     /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
     pub fn spare(&self, markets: &Markets, pool: Pool, free: i128) -> Result<i128, Rejection> {
-        if self.stale_risk(markets, pool) > 0 {
+        if self.holds_stale(markets, pool) {
             return Err(Rejection::StaleOracle);
         }
         let own = self.spendable(pool) - self.debtors().owed_by(pool, self, markets);

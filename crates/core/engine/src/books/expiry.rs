@@ -64,7 +64,12 @@ impl Expiries {
 
     #[inline(always)]
     pub fn is_overdue(&self, order: &Resting) -> bool {
-        self.any_overdue() && order.is_noted() && self.has_passed(order.name(), self.overdue_before)
+        self.any_overdue() && order.is_noted() && self.is_overdue_name(order.name())
+    }
+
+    /// Of an order or a stop.
+    pub fn is_overdue_name(&self, name: OrderRef) -> bool {
+        self.has_passed(name, self.overdue_before)
     }
 
     pub fn note_pass(&mut self, last: &Resting) {
@@ -95,6 +100,11 @@ impl Expiries {
 }
 
 impl Books {
+    #[inline(always)]
+    pub fn any_expiry_overdue(&self) -> bool {
+        self.expiries.any_overdue()
+    }
+
     pub fn expiry(&self, order: OrderRef) -> Option<UnixMillis> {
         self.expiries.table.by_id(order).map(|it| it.at)
     }
@@ -124,26 +134,30 @@ impl Trading<'_> {
         self.note_overdue_expiries();
     }
 
-    /// Removes the overdue orders in `scope`, which is nobody's cost. False if there were none.
+    /// Removes the overdue orders in `scope`, and an account's stops, which is nobody's cost. False if there were none.
     pub(super) fn remove_expired_in(&mut self, scope: Scope) -> bool {
         if !self.books.expiries.any_overdue() || !self.books.expiries.searched.insert(scope) {
             return false;
         }
+        let stops = scope.account.map_or(0, |it| self.books.stops_on(it)) as u32;
         let Books { expiries, stakes, orders, .. } = &mut *self.books;
         let stakes = stakes.in_scope(scope).into_iter().map(|(_, slot)| &stakes.slab[slot]);
-        let count: u32 = stakes.clone().map(|stake| stake.len()).sum();
+        let count = stakes.clone().map(|stake| stake.len()).sum::<u32>() + stops;
         if count > SMALL_SWEEP && expiries.orders_read >= SEARCHED_PER_BLOCK {
             return false;
         }
         expiries.orders_read += count;
-        let names =
+        let mut names =
             Vec::from_iter(stakes.flat_map(|stake| stake.orders.iter()).map(|slot| orders[slot].name()));
+        if stops > 0 {
+            names.extend(self.books.stops_in(scope).0.iter().map(|it| it.name));
+        }
         self.remove_expired_of(names)
     }
 
     /// Likewise, among these orders and stops.
-    pub(super) fn remove_expired_of(&mut self, mut names: Vec<OrderRef>) -> bool {
-        names.retain(|&name| self.books.expiries.has_passed(name, self.books.expiries.overdue_before));
+    pub fn remove_expired_of(&mut self, mut names: Vec<OrderRef>) -> bool {
+        names.retain(|&name| self.books.expiries.is_overdue_name(name));
         names.sort_unstable();
         let steps = mem::take(&mut self.block.meter.steps);
         names.iter().for_each(|&name| self.expire(name));

@@ -117,13 +117,17 @@ impl Books {
         stakes.into_iter().filter(move |stake| access.is_overdue(account, stake.sender))
     }
 
+    pub(super) fn are_all_live(&self, access: &Access) -> bool {
+        !self.sweeps.any() && !access.any_due() && !self.expiries.any_overdue()
+    }
+
     pub(super) fn is_live(&self, access: &Access, order: &Resting) -> bool {
         !self.is_dead(order) && self.why_due(access, order).is_none() && !self.expiries.is_overdue(order)
     }
 
     /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
     pub fn live_lots(&self, access: &Access, level: &Level, enough: u64) -> u64 {
-        if !self.sweeps.any() && !access.any_due() && !self.expiries.any_overdue() {
+        if self.are_all_live(access) {
             return level.lots;
         }
         let mut lots = 0;

@@ -127,9 +127,13 @@ impl Engine {
     /// overdue.
     #[inline(always)]
     pub(crate) fn fire_overdue_before(&mut self, &Entry { sender, ref action, .. }: &Entry) {
-        if self.access.any_overdue() {
+        if self.access.any_overdue() || self.books.any_expiry_overdue() {
             let cancelled = if let Action::Cancel { order } = *action { Some(order) } else { None };
-            self.trading().fire_overdue_for(sender, cancelled.or(action.predecessor().map(Predecessor::key)));
+            let named = cancelled.or(action.predecessor().map(Predecessor::key));
+            if self.access.any_overdue() {
+                self.trading().fire_overdue_for(sender, named);
+            }
+            self.trading().remove_expired_of(Vec::from_iter(named.map(|key| OrderRef { sender, key })));
         }
     }
 

@@ -76,7 +76,8 @@ impl Engine {
                 let may_still_run = |it: OrderRef| {
                     matches!(self.fate(it.sender, it.key), Fate::Unseen | Fate::Committed { .. })
                 };
-                let (stops, more) = self.books.waiting_stops(&self.access, account, after, may_still_run);
+                let (stops, more) =
+                    self.books.waiting_stops((&self.access, &self.accounts), account, after, may_still_run);
                 Answer::Stops { height, stops, more }
             }),
             Query::Fees { account } => self

@@ -15,10 +15,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId};
 
 use super::RiskPass;
-use crate::accounts::Pool;
+use crate::accounts::{Pool, Position};
 use crate::store::{FrozenSection, Reader, Section, Sum};
 
 /// For whose loss, where, and whose money.
@@ -117,7 +118,13 @@ impl RiskPass<'_> {
         pool.is_cross() && (self.risk.pledges.is_backer(pool.account) || self.holds_frozen(pool))
     }
 
-    /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover).
+    /// Whether a pending price favours the position.
+    pub(super) fn may_gain(&self, position: &Position) -> bool {
+        self.markets[position.market].imminent_gain(position.lots, self.now) > 0
+            && self.block.has(MoneyFix::PendingGainIsNotSold)
+    }
+
+    /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover), or gain in another market.
     pub(super) fn note_paid(
         &mut self,
         debtor: Pool,
@@ -125,7 +132,9 @@ impl RiskPass<'_> {
         backer: Option<AccountId>,
         paid: i128,
     ) {
-        if paid > 0 && self.may_recover(debtor) {
+        let may_gain =
+            || self.accounts.positions_in(debtor).any(|(_, it)| it.market != market && self.may_gain(it));
+        if paid > 0 && (self.may_recover(debtor) || may_gain()) {
             self.pledge(Pledge { debtor: debtor.account, market, backer }, paid);
         }
     }

@@ -297,6 +297,9 @@ fn a_stop_of_a_whole_position_shows_what_its_last_fill_left() {
     let query = Query::Stops { account: ann.1, after: None };
     let Some(Answer::Stops { stops, .. }) = venue.engine.query(ann.0, &query) else { panic!() };
     assert_eq!((stops[0].filled, stops[0].order.size), (Size(20), Size(70)));
+    venue.trade(A, ann, bob, 5);
+    let Some(Answer::Stops { stops, .. }) = venue.engine.query(ann.0, &query) else { panic!() };
+    assert_eq!(stops[0].order.size, Size(75), "it follows the position");
 }
 
 #[test]

@@ -36,7 +36,7 @@ fixes! {
     NetWithEveryAccount,
     /// Each oracle's keys are read with its clock's lag.
     OracleClocksAlign,
-    /// A bankrupt position that a pending price favours is not offered to the book.
+    /// A bankrupt position that a pending price favours is not offered to the book, and its gain goes to the pool's creditors.
     PendingGainIsNotSold,
     /// Each market has its own pieces to deal, which its bankrupt positions share by their lots.
     PiecesByLots,

@@ -8,6 +8,7 @@ use tidewater_types::{AccountId, Key, MarketId, Order, Price};
 
 use super::{Stage, Waiting};
 use crate::access::Access;
+use crate::accounts::Accounts;
 use crate::books::{Books, Resting, Trading, order_id};
 use crate::limits::{MAX_STOPS_PER_POSITION, PAGE, STOPS_PER_SEARCH_STEP};
 use crate::scope::Scope;
@@ -108,7 +109,7 @@ impl Books {
     /// One page, by name. It reads the names of all the account's.
     pub fn waiting_stops(
         &self,
-        access: &Access,
+        (access, accounts): (&Access, &Accounts),
         account: AccountId,
         after: Option<OrderRef>,
         may_still_run: impl Fn(OrderRef) -> bool,
@@ -118,8 +119,12 @@ impl Books {
             Vec::from_iter(all.map(|(&(_, name), &slot)| (name, slot)).filter(|it| Some(it.0) > after));
         later.sort_unstable_by_key(|&(name, _)| name);
         let stops = later.into_iter().map(|(_, slot)| &self.stops.table[slot]);
+        let stops = stops.filter(|stop| !self.expiries.is_overdue_name(stop.name));
         let mut shown = stops.filter(|stop| !self.has_stop_ended(access, stop)).map(|stop| {
-            let Waiting { name, order, trigger, stage, filled, .. } = *stop;
+            let Waiting { name, mut order, trigger, stage, filled, .. } = *stop;
+            if trigger.whole_position && filled.0 > 0 {
+                order.size = stop.size_in(accounts);
+            }
             let is_open = |&key: &Key| {
                 let other = OrderRef { key, ..name };
                 may_still_run(other) || self.live_order_or_stop(access, other).is_some()

@@ -3,23 +3,34 @@
 use tidewater_types::{Order, Rejection, Size};
 
 use super::{Stage, Waiting};
-use crate::accounts::closable;
+use crate::accounts::{Accounts, closable};
 use crate::books::Trading;
 use crate::limits::{MAX_STOPS, MAX_STOPS_PER_HOLDER, MAX_STOPS_PER_POSITION, STOPS_PER_WEIGHT};
 use crate::scope::Scope;
 use crate::store::Slot;
 
+fn closable_by(accounts: &Accounts, order: &Order) -> u64 {
+    let position = accounts.positions().by_id((order.account, order.market));
+    position.map_or(0, |position| closable(position.lots, order.side))
+}
+
+impl Waiting {
+    /// What it would place now.
+    pub(super) fn size_in(&self, accounts: &Accounts) -> Size {
+        let Self { order, trigger, .. } = self;
+        let most = if trigger.whole_position { u32::MAX } else { order.size.0 };
+        Size(if order.reduce_only { closable_by(accounts, order).min(most.into()) as u32 } else { most })
+    }
+}
+
 impl Trading<'_> {
     /// The lots of its position that this order could close.
     pub fn closable_by(&self, order: &Order) -> u64 {
-        let position = self.accounts.positions().by_id((order.account, order.market));
-        position.map_or(0, |position| closable(position.lots, order.side))
+        closable_by(self.accounts, order)
     }
 
-    /// What the stop would place now.
-    pub(super) fn size_of_stop(&self, Waiting { order, trigger, .. }: &Waiting) -> Size {
-        let most = if trigger.whole_position { u32::MAX } else { order.size.0 };
-        Size(if order.reduce_only { self.closable_by(order).min(most.into()) as u32 } else { most })
+    pub(super) fn size_of_stop(&self, stop: &Waiting) -> Size {
+        stop.size_in(self.accounts)
     }
 
     /// One that `follows_entry` is judged only once that has filled, so the mark may be anywhere.

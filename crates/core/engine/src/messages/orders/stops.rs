@@ -11,6 +11,7 @@ use crate::books::{Resting, Stage, Waiting, order_id};
 use crate::incoming::Incoming;
 use crate::limits::in_range;
 use crate::messages::claim::Claim;
+use crate::scope::Scope;
 
 /// What has become of an order that a stop names.
 enum Linked {
@@ -63,7 +64,7 @@ impl Engine {
     fn check_stop(&mut self, order: &Incoming, stop: &Stop, claim: Claim) -> Result<Waiting, Rejection> {
         let (name, stake) = (order.name, self.check_standing(order, claim, Some(claim.ticket)).map(drop));
         stake.and(in_range(stop.fault(name.key).is_none()))?;
-        self.trading().fire_overdue_around(&stop.order);
+        self.trading().release_overdue_in(Scope::of_account(stop.order.account));
         let holder = self.access.senders().holder(name.sender).expect("the sender was checked");
         let old = stop.replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..name })).copied();
         let mut waiting = Waiting::new(name, holder, stop.order, stop.trigger, Stage::Armed);

@@ -138,9 +138,12 @@ impl RiskPass<'_> {
     }
 
     /// Closes lots so that they gain `deficit` over the mark: from their owner's other accounts, the book, the market's
-    /// cover, and last the opposite holders. Says whether all are closed.
+    /// cover, and last the opposite holders. Says whether the turn allowed it.
     pub(super) fn make_up(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> bool {
-        if self.lots_in(part) == 0 {
+        // The best order must not get a gain that the pool's creditors are denied. So a position that is about to gain stays
+        // open, to pay them, and one that must make up a deficit first stays off the book.
+        let may_gain = self.may_gain(&self.accounts.positions()[part.slot]);
+        if self.lots_in(part) == 0 || may_gain && self.loss_of(part.slot) == 0 {
             return true;
         }
         let deficit = self.net_with_owner(turn, part, deficit);
@@ -150,9 +153,7 @@ impl RiskPass<'_> {
         }
         let (market, equity) = (self.accounts.positions()[part.slot].market, self.standing(pool).equity);
         let uncovered = (deficit - self.accounts.treasury().cover(market)).max(0);
-        // Or else whoever has the best order would get a gain that the pool's creditors are denied.
-        let gain = self.markets[market].imminent_gain(self.accounts.positions()[part.slot].lots, self.now);
-        if gain <= 0 || !self.block.has(MoneyFix::PendingGainIsNotSold) {
+        if !may_gain {
             self.close_on_book(turn, part, -div_up(uncovered, lots.into()), None);
         }
         let mut deficit = (deficit + equity - self.standing(pool).equity).max(0);

@@ -112,7 +112,7 @@ impl Exchange {
     }
 
     /// How many ticks a closing order may lose, whatever stale markets its account is in.
-    pub fn thrift(&self, id: MarketId) -> i128 {
+    fn thrift(&self, id: MarketId) -> i128 {
         ceil(self.market(id).maintenance_at(UNLIMITED), 2 * self.market(id).tick())
     }
 

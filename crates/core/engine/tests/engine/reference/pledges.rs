@@ -105,7 +105,9 @@ impl Exchange {
     }
 
     pub fn note_paid(&mut self, debtor: AccountId, market: MarketId, backer: Option<AccountId>, paid: i128) {
-        if self.is_backer(debtor) || !self.frozen_gains(debtor).is_empty() {
+        let may_win =
+            self.market_ids().into_iter().any(|id| id != market && self.is_about_to_win(debtor, id));
+        if may_win || self.is_backer(debtor) || !self.frozen_gains(debtor).is_empty() {
             self.add((debtor, market, backer.map(super::leverage::parent)), paid.max(0));
         }
     }

@@ -596,7 +596,15 @@ impl Exchange {
         bankrupted
     }
 
+    pub fn is_about_to_win(&self, account: AccountId, id: MarketId) -> bool {
+        self.size(account, id) * self.market(id).pending_move() > 0 && !self.market(id).is_silent(self.now)
+    }
+
     fn make_up(&mut self, account: AccountId, market: MarketId, kept: i128, deficit: i128) -> Vec<AccountId> {
+        let is_about_to_win = self.is_about_to_win(account, market);
+        if is_about_to_win && self.loss(account, market) == 0 {
+            return vec![];
+        }
         let (part, sign) = ((account, market, kept), self.size(account, market).signum());
         let mut own = self.holders(market, -sign);
         own.retain(|&other| self.account(other).owner == self.account(account).owner);
@@ -606,8 +614,7 @@ impl Exchange {
         let (deficit, size) =
             ((deficit + before - self.equity(account)).max(0), self.size(account, market).abs() - kept);
         if size > 0 {
-            let (terms, each) = (self.market(market), ceil((deficit - self.cover(market)).max(0), size));
-            let is_about_to_win = sign * terms.pending_move() > 0 && !terms.is_silent(self.now);
+            let each = ceil((deficit - self.cover(market)).max(0), size);
             let gain = if is_about_to_win { 0 } else { self.offer(part, -each, false).1 };
             let deficit = (deficit - gain).max(0);
             let paid = self.draw_cover(account, market, deficit);

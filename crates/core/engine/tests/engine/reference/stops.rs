@@ -569,7 +569,10 @@ impl Reference {
     }
 
     pub fn stops_of(&self, account: AccountId) -> Vec<WaitingStop> {
-        let show = |stop @ Waiting { name, order, mut trigger, .. }| {
+        let show = |stop @ Waiting { name, mut order, mut trigger, .. }| {
+            if trigger.whole_position && stop.filled > 0 {
+                order.size.0 = self.exchange.closable(&order).clamp(0, u32::MAX.into()) as u32;
+            }
             for key in [&mut trigger.entry, &mut trigger.pair] {
                 *key = key.filter(|&it| {
                     self.is_coming(stop.other(it)) || self.exchange.find(stop.other(it)).is_some()

@@ -157,9 +157,8 @@ impl Exchange {
                 && sign * limit < price
                 && price <= sign * asked
         };
-        let is_held_by_stale = time_in_force == ImmediateOrCancel
-            && self.stale_value(self.holder(account, market)) > 0
-            && sign * (limit - self.market(market).mark) == self.thrift(market);
+        let is_held_by_stale =
+            time_in_force == ImmediateOrCancel && self.stale_value(self.holder(account, market)) > 0;
         if self.open.iter().any(is_beyond)
             && (time_in_force != Market && !is_held_by_stale || size > against)
             && matches!(self.clone().take_within(&take, paid_for), (filled, None) if filled < size)

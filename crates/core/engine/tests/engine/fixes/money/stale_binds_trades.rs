@@ -90,3 +90,16 @@ fn a_stale_short_must_be_able_to_bear_ten_times_its_price() {
     venue.trade(A, ann, bob, 890);
     assert_eq!(venue.lots(ann, A), 890);
 }
+
+#[test]
+fn so_does_that_of_an_account_which_can_afford_a_little_more() {
+    let (mut venue, ann, bob) = long(895);
+    venue.trade(A, ann, bob, 100);
+    let_b_go_stale(&mut venue);
+    for (lots, cents) in [(90, 10_000), (10, 9_200)] {
+        venue.run(bob.0, Action::Place(post_only(bob.1, Buy, lots, cents)));
+    }
+    let close = Order { time_in_force: TimeInForce::ImmediateOrCancel, ..order(ann.1, Sell, 100, 9_100) };
+    venue.run(ann.0, Action::Place(close));
+    assert_eq!(venue.lots(ann, A), 10);
+}

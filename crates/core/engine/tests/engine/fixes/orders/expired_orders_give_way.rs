@@ -47,9 +47,30 @@ fn behind_others() -> (Venue, (SenderId, AccountId)) {
         let placement = Placement { order, after: None, deadline: None };
         venue.send(sender, Expiring { placement, label: None, expires: venue.now + ms }.into());
     }
+    for _ in 0..32 {
+        venue.send(ann.0, stops::Stop { expires: Some(venue.now + 1), ..stop(ann.1) }.into());
+    }
     venue.wait(10);
     venue.seal();
     (venue, ann)
+}
+
+fn stop(account: AccountId) -> stops::Stop {
+    stops::Stop::new(order(account, Side::Buy, 1, 10_500), stops::Trigger::stop(Price(10_500)))
+}
+
+#[test]
+fn nor_can_one_be_replaced() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(10_000_000 * DOLLAR);
+    venue.seal();
+    let placement = Placement { order: post_only(account, Side::Buy, 1, 9_000), after: None, deadline: None };
+    let expiring = Action::from(Expiring { placement, label: None, expires: venue.now });
+    let old = (0..=EXPIRED_PER_BLOCK).map(|_| venue.send(owner, expiring.clone())).max().unwrap();
+    venue.wait(10);
+    venue.seal();
+    let effect = venue.run(owner, Action::Replace { old, order: placement.order });
+    assert_eq!(effect, Effect::Rejected(Rejection::OrderGone));
 }
 
 #[test]
@@ -57,6 +78,8 @@ fn nor_do_they_hold_their_account_s_margin_or_position() {
     let (venue, ann) = behind_others();
     let view = venue.account(ann);
     assert_eq!((view.initial_margin, view.open_orders), (Money(100 * DOLLAR), 0));
+    let listed = venue.engine.query(ann.0, &query::Query::Stops { account: ann.1, after: None });
+    assert!(matches!(listed, Some(query::Answer::Stops { stops, .. }) if stops.is_empty()));
     let rests = |lots| Effect::Placed { market: A, filled: Size(0), resting: Size(lots) };
     let choice = margin::LeverageChoice { account: ann.1, market: A, leverage: Some(1), isolated: false };
     for (action, effect) in [
@@ -64,6 +87,7 @@ fn nor_do_they_hold_their_account_s_margin_or_position() {
         (Action::Place(Order { reduce_only: true, ..post_only(ann.1, Side::Sell, 10, 10_200) }), rests(10)),
         (Action::Withdraw { account: ann.1, amount: Money(900 * DOLLAR) }, Effect::Done),
         (choice.into(), Effect::Done),
+        (stop(ann.1).into(), Effect::Done),
     ] {
         assert_eq!(behind_others().0.run(ann.0, action), effect);
     }

@@ -77,3 +77,21 @@ fn a_reduce_only_order_is_not_rejected_after_more_orders_than_its_price_pays_for
     venue.run(ann.0, Action::Place(close));
     assert_eq!(venue.lots(ann, A), 1);
 }
+
+#[test]
+fn no_number_of_far_bids_rejects_it_if_they_are_its_own_or_cancelled() {
+    for is_own in [true, false] {
+        let (mut venue, ann) = with_bids(0);
+        let cat = venue.open(1_000_000 * DOLLAR);
+        let (sender, account) = if is_own { ann } else { cat };
+        (0..20_000)
+            .for_each(|_| _ = venue.send(sender, Action::Place(post_only(account, Side::Buy, 1, 9_000))));
+        venue.seal();
+        venue.send(cat.0, Action::CancelAll { account: None, market: None, agent: None });
+        venue.run(
+            ann.0,
+            Action::Place(Order { time_in_force: ImmediateOrCancel, ..order(ann.1, Side::Sell, 10, 9_000) }),
+        );
+        assert_eq!(venue.lots(ann, A), 5);
+    }
+}
