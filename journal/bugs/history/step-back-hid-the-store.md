@@ -9,3 +9,5 @@
   one with spans.
 - **Cost:** Such a venue keeps the percent signs.
 - **Test:** `a_prefix_is_used_as_given_unless_an_earlier_release_has_stored_files_under_its_escaped_form`.
+- **A gap in the fix:** An independent test found that a node on an empty disk took the venue for new. A node now counts it as
+  not finalized until it has run an anchor that says so, and only the store's first file settles the prefix.

@@ -195,6 +195,7 @@ impl Archivist {
     /// Keeps the archive in `store`, and only its newest part here, unless this node is to keep everything. A node of a lower
     /// `rank` uploads sooner.
     pub fn with_store(mut self, store: Arc<dyn Store>, scratch: Box<dyn Scratch>, rank: u64) -> Self {
+        store.share_with_the_last_release(!self.conditions.is_finalized);
         self.repairs.mirror =
             Some(Mirror::new(store.clone(), self.disk.background_queue(), rank, self.lineage));
         if !self.retention.everything {

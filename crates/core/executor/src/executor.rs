@@ -188,7 +188,7 @@ impl Executor {
     }
 
     /// Whether release 0.4.0 is shut out of the venue, as far as this node has run.
-    pub fn is_finalized(&self) -> bool {
+    fn is_finalized(&self) -> bool {
         self.runner.anchor.required_rules() >= Rules::V5
     }
 

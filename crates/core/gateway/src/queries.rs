@@ -406,7 +406,9 @@ impl Queries {
             if asked.sent_to.is_some() {
                 continue;
             }
-            let is_recent = |node: &NodeId| routes.time(*node).is_none_or(|time| Some(time) > asked.after);
+            let is_sealed = reads_sealed_blocks(&asked.question.query);
+            let is_recent =
+                |node: &NodeId| routes.time(*node, is_sealed).is_none_or(|time| Some(time) > asked.after);
             asked.sent_to = asked.route(&asked.seen, routes).filter(is_recent);
             if asked.sent_to.is_none() && asked.shortcut != Shortcut::Closed {
                 (asked.sent_to, asked.shortcut) = (asked.route(&Seen::default(), routes), Shortcut::Taken);

@@ -52,7 +52,7 @@ pub struct Bucket {
     /// The prefix as it was given, and with the percent signs that releases up to 0.4.0 put in.
     prefixes: [Path; 2],
     /// Whether a store that has neither gets the second.
-    prefers_escaped: bool,
+    prefers_escaped: AtomicBool,
     /// The one that is in use.
     root: OnceLock<Path>,
     /// It runs on the thread of whoever calls.
@@ -87,7 +87,7 @@ impl Bucket {
             silence: SILENCE,
             doublings: AtomicU32::new(0),
             prefixes: [Path::parse(prefix).unwrap_or_else(|_| Path::from(prefix)), Path::from(prefix)],
-            prefers_escaped: false,
+            prefers_escaped: AtomicBool::new(false),
             root: OnceLock::new(),
             runtime,
         })
@@ -113,11 +113,6 @@ impl Bucket {
         }
     }
 
-    /// For a venue in which release 0.4.0 may run, which knows only the escaped prefix.
-    pub fn shared_with_the_last_release(self, is_shared: bool) -> Self {
-        Self { prefers_escaped: is_shared, ..self }
-    }
-
     fn root(&self) -> io::Result<&Path> {
         if let Some(root) = self.root.get() {
             return Ok(root);
@@ -139,7 +134,8 @@ impl Bucket {
                 return Ok(self.root.get_or_init(|| root.clone()));
             }
         }
-        Ok(self.root.get_or_init(|| if self.prefers_escaped { escaped } else { given }.clone()))
+        // The first file settles it, whoever writes that.
+        Ok(if self.prefers_escaped.load(Relaxed) { escaped } else { given })
     }
 
     fn folder(&self, epoch: Epoch) -> io::Result<Path> {
@@ -194,6 +190,11 @@ fn venue_folder(genesis: &Genesis) -> String {
 }
 
 impl Store for Bucket {
+    /// That one knows only the escaped prefix.
+    fn share_with_the_last_release(&self, is_shared: bool) {
+        self.prefers_escaped.store(is_shared, Relaxed);
+    }
+
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
         self.list_between(epoch, after.unwrap_or(prefix), &format!("{prefix}{}", char::MAX))
     }

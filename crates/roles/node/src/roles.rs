@@ -80,7 +80,7 @@ pub(crate) fn run(
             archivist
                 .check_history(driver.epochs.lineage.epoch_tag())
                 .map_err(|it| Stop::for_good(it.into()))?;
-            if let Some(store) = open_store(cluster, &executor)? {
+            if let Some(store) = open_store(cluster)? {
                 archivist = archivist.with_lineage(driver.epochs.lineage).with_store(
                     store,
                     scratch,
@@ -119,7 +119,7 @@ pub(crate) fn run(
             if follower.archive {
                 other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
             }
-            match open_store(cluster, &executor) {
+            match open_store(cluster) {
                 Ok(Some(store)) => {
                     archivist = archivist.with_lineage(driver.epochs.lineage).with_store(
                         store,
@@ -143,15 +143,11 @@ fn other_archives(cluster: &ClusterFile, id: FollowerId) -> impl Iterator<Item =
 }
 
 /// The venue's store, if it has one.
-fn open_store(
-    cluster: &ClusterFile,
-    executor: &Executor,
-) -> Result<Option<Arc<dyn tidewater_archive::Store>>> {
+fn open_store(cluster: &ClusterFile) -> Result<Option<Arc<dyn tidewater_archive::Store>>> {
     let Some(Store { url, endpoint, region }) = &cluster.store else { return Ok(None) };
     let bucket = Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
     let bucket = bucket.with_context(|| format!("cannot use the store {url}"))?;
-    let is_shared = executor.header().height.number() > 0 && !executor.is_finalized();
-    Ok(Some(Arc::new(bucket.of_venue(&cluster.genesis()).shared_with_the_last_release(is_shared))))
+    Ok(Some(Arc::new(bucket.of_venue(&cluster.genesis()))))
 }
 
 fn suitable_threads(cluster: &ClusterFile, node: NodeId) -> usize {

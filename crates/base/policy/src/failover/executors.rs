@@ -21,6 +21,8 @@ struct Standing {
     height: Height,
     /// The time of the newest anchor that it is known to have run.
     time: UnixMillis,
+    /// The same, of those in blocks up to `height`.
+    sealed_time: UnixMillis,
     /// How long after the first executor it usually has a block.
     lag: UsualWait,
     outdone_since_us: Option<Micros>,
@@ -51,6 +53,7 @@ impl Standing {
         Self {
             height: Height(0),
             time: 0,
+            sealed_time: 0,
             lag: UsualWait::new(0, patience_us),
             outdone_since_us: None,
             probed_us: VecDeque::new(),
@@ -110,6 +113,10 @@ impl Executors {
         self.peers.rank(node).map_or(0, |rank| self.standings[rank].time)
     }
 
+    pub fn sealed_time(&self, node: NodeId) -> UnixMillis {
+        self.peers.rank(node).map_or(0, |rank| self.standings[rank].sealed_time)
+    }
+
     /// Whether it says that it serves, and is not known to have run an anchor from `time` on.
     pub fn stands_before(&self, rank: usize, time: UnixMillis) -> bool {
         self.peers.is_fit(rank) && self.standings[rank].time < time
@@ -130,13 +137,14 @@ impl Executors {
         let Some(rank) = self.peers.rank(node) else { return };
         let standing = &mut self.standings[rank];
         standing.stands_still &= time <= standing.time;
-        standing.time = time;
+        let earlier_time = std::mem::replace(&mut standing.time, time);
         if let Some(height) = height.filter(|&height| height != standing.height) {
             self.race.heard(now_us, height);
             if self.peers.is_fit(rank) {
                 standing.lag.observe(self.race.lag_us(now_us, standing.height));
             }
-            standing.height = height;
+            // It may have gone on into the next block.
+            (standing.height, standing.sealed_time) = (height, earlier_time);
         }
     }
 

@@ -27,7 +27,7 @@ const WARN_EVERY_US: Micros = 30_000_000;
 const WAIT_PER_RANK_US: Micros = 10_000_000;
 
 pub struct Mirror {
-    store: Arc<dyn Store>,
+    pub store: Arc<dyn Store>,
     queue: Box<dyn Disk>,
     wait_us: Micros,
     lineage: Lineage,

@@ -111,13 +111,14 @@ impl Routes {
         if matches!(reader, NodeId::Follower(_)) { &self.follower } else { &self.executors }.height(reader)
     }
 
-    /// Of the newest anchor that an executor or a follower has run.
-    pub fn time(&self, node: NodeId) -> Option<tidewater_types::UnixMillis> {
-        match node {
-            NodeId::Executor(_) => Some(self.executors.time(node)),
-            NodeId::Follower(_) => Some(self.follower.time(node)),
-            _ => None,
-        }
+    /// Of the newest anchor that an executor or a follower has run, or of the newest that it has sealed.
+    pub fn time(&self, node: NodeId, is_sealed: bool) -> Option<tidewater_types::UnixMillis> {
+        let readers = match node {
+            NodeId::Executor(_) => &self.executors,
+            NodeId::Follower(_) => &self.follower,
+            _ => return None,
+        };
+        Some(if is_sealed { readers.sealed_time(node) } else { readers.time(node) })
     }
 
     /// The node for an audit. Its answer may be tens of megabytes, and no outcome should wait behind that.

@@ -331,6 +331,20 @@ fn a_new_connection_is_answered_only_by_a_node_that_has_run_all_from_before_it()
 }
 
 #[test]
+fn a_new_connections_page_waits_for_the_seal_of_all_from_before_it() {
+    let mut rig = Rig::new();
+    rig.sealing = false;
+    rig.connect(ConnectionId(77), &[ALICE]);
+    let page = Query::Past(PastQuery::Orders { account: AccountId(0), span: Span::default() });
+    rig.send(ConnectionId(77), ask(ALICE, page.clone()));
+    rig.run_ms(50);
+    assert_eq!(rig.queried, []);
+    rig.sealing = true;
+    rig.run_ms(10);
+    assert_eq!(rig.queried, [(executor(0), page)]);
+}
+
+#[test]
 fn an_executor_that_may_have_restarted_must_show_that_it_has_the_outcomes_that_it_gave() {
     let mut rig = Rig::new();
     let (entry, fate) = in_the_open_block(&mut rig);
