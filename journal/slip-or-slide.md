@@ -63,3 +63,8 @@ loses nothing in any of these books. With the option it loses:
 
 The book is no second witness. Makers read the sources that oracles read, and in a thin book whoever gains from the slip can supply the quote,
 at no risk, since it buys below the true price.
+
+## Untried
+
+A pending price acts only with the next price that comes after its second. It could act by the clock, at 1.0 s. That would gain up to one gap
+between prices. It would keep the promise, though a single price that stands for a second would then move the mark.

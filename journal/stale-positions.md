@@ -17,7 +17,7 @@ through on that case.
 Withdrawals stay barred outright, as the manual had it. Putting the value into the market's initial margin would have needed no new check,
 but a closing order may bypass that margin, and lose all of its lots' initial margin.
 
-## Two bounds that no rule removes
+## A bound that no rule removes
 
 **Closing may lose half the maintenance margin**, as a liquidation's penalty would. So an account can hand a friend a quarter of the initial
 margin of the positions that it held before, once, if the book is empty that far. An honest stop must cross a spread, and the venue gets the same
@@ -27,6 +27,8 @@ messages whether the bid is a stranger's or a friend's. So whatever one may lose
 |---|---|
 | Lose nothing against the mark | No stop fills, and liquidation may then lose twice as much to the same bid |
 | Hold the bidder's gain back until the stale market opens | An honest maker cannot know whom it trades with, and would pay for a market that it is not in |
+
+## A bound that is a choice
 
 **A short is covered up to ten times its mark.** Its loss has no bound, and an account that may open any position can lose all that is not held
 back. So to cover every price, one stale lot would have to take its holder out of all markets, and the books would empty when one source fails. A

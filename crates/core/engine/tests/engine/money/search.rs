@@ -547,6 +547,13 @@ fn no_money_leaves_from_behind_a_stale_position() {
     assert_nothing_found(FEW, 4, Search::run_beside_a_stale_market);
 }
 
+/// Its market's cover is spent to the last unit, and the rounding of forced fills at the settled value then costs the venue one more.
+#[test]
+#[should_panic(expected = "the fund pays more than its markets' cover")]
+fn known_issue_rounding_takes_no_millionth_beyond_a_spent_cover() {
+    assert_eq!(Search::new(&FEW, 300_213).run_beside_a_stale_market(), Ok(()));
+}
+
 #[test]
 fn no_slip_of_the_oracle_moves_a_mark_far() {
     assert_nothing_found(FEW, 20, Search::run_slips);
