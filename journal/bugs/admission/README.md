@@ -44,3 +44,4 @@
 | After a stall, the first costly takes got all of its capacity | [first-takes-got-a-stalls-credit](first-takes-got-a-stalls-credit.md) |
 | Shares of about one message a second passed the capacity | [tiny-shares-passed-the-capacity](tiny-shares-passed-the-capacity.md) |
 | An overload's first backlog outlasted its first two seconds | [first-backlog-outlasted-two-seconds](first-backlog-outlasted-two-seconds.md) |
+| A holder whose takes were nearly all cut was told that it was not limited | [cut-takes-were-called-unlimited](cut-takes-were-called-unlimited.md) |

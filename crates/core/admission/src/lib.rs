@@ -83,6 +83,8 @@ pub struct Admission {
     holders: [Holders; 4],
     /// By class: until when the engine's last refusal counts, and the level that it named.
     refusing: [(Micros, f64); 4],
+    /// The same of its last cut of a take. It is shown, and decides nothing.
+    cutting: (Micros, f64),
     is_limiting: bool,
     restrictions: Restrictions,
     outgoing: Outgoing,
@@ -108,6 +110,7 @@ impl Admission {
             blind_until_us: 0,
             holders: std::array::from_fn(|_| Holders::new()),
             refusing: Default::default(),
+            cutting: Default::default(),
             is_limiting: false,
             restrictions: Restrictions::default(),
             outgoing: Outgoing::default(),
@@ -246,6 +249,11 @@ impl Admission {
         }
     }
 
+    /// Takes in that the engine has cut takes, to show it. Their list prices may fit, and then none is refused.
+    pub fn note_cut(&mut self, now_us: Micros, level_per_s: u32) {
+        self.cutting = (now_us + LIMITED_US, level_per_s.into());
+    }
+
     /// Takes in what messages cost beyond their list price, to show it.
     pub fn note_cost(&mut self, bill: Bill) {
         self.costs.note(bill);
@@ -261,11 +269,18 @@ impl Admission {
         self.forecast.classes[class as usize].is_overloaded || now_us < self.refusing[class as usize].0
     }
 
+    fn is_cut(&self, now_us: Micros, class: Class) -> bool {
+        class == Class::Take && now_us < self.cutting.0
+    }
+
     /// The engine knows it better than the forecast, which goes by list prices.
     #[inline]
     fn level_per_s(&self, now_us: Micros, class: Class) -> f64 {
-        let (until_us, level_per_s) = self.refusing[class as usize];
-        if now_us < until_us { level_per_s } else { self.forecast.classes[class as usize].level_per_s }
+        match self.refusing[class as usize] {
+            (until_us, level_per_s) if now_us < until_us => level_per_s,
+            _ if self.is_cut(now_us, class) => self.cutting.1,
+            _ => self.forecast.classes[class as usize].level_per_s,
+        }
     }
 
     fn share_per_s(&self, now_us: Micros, holder: HolderId, class: Class) -> f64 {

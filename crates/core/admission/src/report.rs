@@ -17,6 +17,7 @@ impl Admission {
     pub fn usage(&self, now_us: Micros, holder: HolderId) -> Usage {
         let class = |class: Class| ClassUsage {
             is_limited: self.is_limited(now_us, class)
+                || self.is_cut(now_us, class)
                 || self.restrictions.rate_per_s(holder, class).is_some(),
             share_per_s: self.share_per_s(now_us, holder, class) as u32,
             offered_per_s: self.holders[class as usize].offered_per_s(now_us, holder) as u32,
@@ -41,7 +42,11 @@ impl Admission {
             status.add("admission_offered_per_s", &labels, self.forecast.offered_per_s[index]);
             status.add("admission_admitted_per_s", &labels, self.forecast.admitted_per_s[index]);
             status.add("admission_level_per_s", &labels, self.level_per_s(now_us, class));
-            status.add("admission_limited", &labels, f64::from(self.is_limited(now_us, class)));
+            status.add(
+                "admission_limited",
+                &labels,
+                f64::from(self.is_limited(now_us, class) || self.is_cut(now_us, class)),
+            );
         }
         let mut throttled: Vec<_> = self.throttled.last_second(now_us).collect();
         throttled.sort_unstable_by_key(|&(.., copies)| Reverse(copies));

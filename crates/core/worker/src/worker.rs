@@ -245,6 +245,9 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::SettingsHold(time)) => {
                 self.settings.confirm(now_us, time, &mut self.intake.admission)
             }
+            (NodeId::Executor(_), ToWorker::TakesCut { level_per_s }) => {
+                self.intake.admission.note_cut(now_us, level_per_s)
+            }
             (NodeId::Executor(_), ToWorker::Bills(bills)) => {
                 bills.into_iter().for_each(|bill| self.intake.admission.note_cost(bill))
             }

@@ -20,6 +20,8 @@ pub struct Meter {
     pub room: u32,
     /// That has cut it short.
     pub is_cut: bool,
+    /// The share of a unit of weight when a take was last cut, until the workers have been told.
+    pub cut_level_per_s: Option<u32>,
     /// All steps beyond list prices since this engine started, whether anybody paid for them or not.
     steps_total: u64,
     /// Dead orders that have been cleared. That is nobody's cost, but takes as long as a message.

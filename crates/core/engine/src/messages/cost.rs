@@ -100,6 +100,10 @@ impl Engine {
     fn charge_extra(&mut self, entry: &Entry, gateway: GatewayId, arrived: Arrival, extra: u32) {
         if mem::take(&mut self.block.meter.is_cut) {
             self.block.explain(name_of(entry), gateway, Detail::CUT);
+            let takes = self.shares.ledger.figures()[Class::Take as usize];
+            let per_s =
+                takes.level_per_ms.max(takes.floor_per_ms).saturating_mul(1_000) / tidewater_shares::UNIT;
+            self.block.meter.cut_level_per_s = Some(per_s.clamp(1, u32::MAX.into()) as u32);
         }
         let Some(offer @ Offer { holder, sender, class, cost, .. }) = self.offer_since(entry, arrived) else {
             return;

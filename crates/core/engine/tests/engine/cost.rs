@@ -146,6 +146,8 @@ fn a_take_is_cut_when_its_holders_share_is_spent_and_nobody_elses_is() {
     assert_eq!(venue.effect(greedy.0, probe), Effect::Rejected(Rejection::Overloaded));
     assert_eq!(venue.effect(quiet.0, quiets), filled(30));
     assert_eq!(venue.engine.resting_orders(), 1_000 - 164);
+    let told = [(); 2].map(|()| venue.engine.take_cut_level_per_s());
+    assert!(matches!(told, [Some(9_999..=10_000), None]), "{told:?}");
 
     // The debt outlasts a restore, and is paid off with time.
     venue.engine = restored(&venue.engine.snapshot());

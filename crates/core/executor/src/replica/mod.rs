@@ -174,12 +174,15 @@ impl ReplicaFeed {
         }
     }
 
-    fn send_bills(&self, bills: &[Bill], out: &mut Outbox) {
+    fn send_bills(&self, bills: &[Bill], cut_level_per_s: Option<u32>, out: &mut Outbox) {
         for shard in (0..self.taken.dealt()).map(Shard) {
             let is_its = |bill: &&Bill| bill.holder.shard(self.taken.dealt()) == shard;
             let its: Vec<Bill> = bills.iter().filter(is_its).copied().collect();
             if !its.is_empty() {
                 out.send(NodeId::Worker(self.replica, shard), ToWorker::Bills(its));
+            }
+            if let Some(level_per_s) = cut_level_per_s {
+                out.send(NodeId::Worker(self.replica, shard), ToWorker::TakesCut { level_per_s });
             }
         }
     }
@@ -339,10 +342,10 @@ impl Feed for ReplicaFeed {
                 context.out.send(self.primary(), ToPrimary::SetClock(order));
             }
             // News from the past would be worse than what the workers have.
-            let bills = engine.take_bills();
+            let (bills, cut_level_per_s) = (engine.take_bills(), engine.take_cut_level_per_s());
             if self.caught_up {
                 self.inform_workers(engine, &runner.anchor, context);
-                self.send_bills(&bills, context.out);
+                self.send_bills(&bills, cut_level_per_s, context.out);
             }
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }

@@ -53,6 +53,8 @@ pub enum ToWorker {
     Gait(Gait),
     /// From its primary, with each `Progress` once an upgrade is final.
     Require(Rules),
+    /// From its executor, under rules 5: takes have been cut, at this share for each unit of weight.
+    TakesCut { level_per_s: u32 },
 }
 
 pub const SETTINGS_HOLD_US: Micros = 100_000;
