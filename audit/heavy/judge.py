@@ -110,6 +110,12 @@ def _count(history: Excerpt) -> Counter[str]:
     return counts
 
 
+def _forced_on_victim(history: Excerpt) -> int:
+    fills = (record.value for _, record in history.records("Fill"))
+    parties = (party for fill in fills for party in (fill.maker, fill.taker))
+    return sum(party.account == history.cast.victim and not party.order for party in parties)
+
+
 def judge(folder: Path, scene: Scene, is_timed: bool) -> bool:
     history, verdict = Excerpt(folder), Verdict()
     if stuck := [note.why for note in history.notes if note.kind == "stuck"]:
@@ -129,6 +135,8 @@ def judge(folder: Path, scene: Scene, is_timed: bool) -> bool:
     for check, violations in found.items():
         verdict.object(check.__name__, len(violations), violations)
     counts = verdict.counts + _count(history)
+    forced = "isolated fills that were forced"
+    counts[f"{forced}, but for the crash's victim"] = counts[forced] - _forced_on_victim(history)
     print("; ".join(f"{name} {count:,}" for name, count in sorted(counts.items())))
     failures = {
         "broken": [name for name in verdict.broken if is_timed or name not in TIMED],

@@ -132,7 +132,11 @@ class Run:
     async def _reopen(self) -> None:
         """A new outage may supersede this. Its reopening then ends by itself."""
         ending = variant("Operate", variant("Control", variant("Reopen", in_ms=0)))
-        await self._officers.settle(OPERATOR, new_key(), ending)
+        while (said := await self._officers.settle(OPERATOR, new_key(), ending)).kind == "Expired":
+            pass
+        allowed = variant("Done"), variant("Rejected", variant("Superseded"))
+        if said.kind != "Outcome" or said.outcome.effect not in allowed:
+            raise RuntimeError(f"{ending} got {said}")
 
     async def _set_up(self) -> None:
         officers = [self._venue.signer("operator"), self._venue.signer("oracle")]
@@ -152,6 +156,7 @@ class Run:
                 min(troupe.owners),
                 speculators.MARKETS.start,
             ],
+            victim=troupe.victim,
             generator=[troupe.agents[0] + 1, max(troupe.owners) + 1, speculators.MARKETS.stop],
         )
         pool = self._traders = self._pool(officers + self._cast.signers + troupe.signers)
