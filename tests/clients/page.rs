@@ -105,8 +105,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
 
     // A replica that cannot catch up has no hash, which is not one that disagrees.
     venue.cluster.restart(Target::Node(NodeId::Primary(ReplicaId(0))), Disk::Kept).unwrap();
-    browser.await_text("#totals", "down: 1, 2, 3");
-    let totals = browser.text("#totals");
+    let totals = browser.await_text("#totals", "down: 1, 2, 3");
     assert!(["3 of 3 hashes", "4 of 4 hashes"].iter().any(|it| totals.contains(it)), "{totals}");
 
     venue.cluster.file().processes().for_each(|node| venue.cluster.kill(Target::Node(node)).unwrap());

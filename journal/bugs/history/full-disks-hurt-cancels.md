@@ -7,6 +7,6 @@
   never grew, gateways guessed the state from outcomes, and they called the orders that they thinned `unavailable`.
 - **Fix:** [Credit for time and for each order that goes](../../the-reserve.md). Gateways are told the state, and name it
   when they refuse an order.
-- **Cost:** A message between nodes, so none of this acts before `finalize`.
+- **Cost:** A message between nodes, so before `finalize` gateways thin nothing, and call the limit `throttled`.
 - **Test:** `cancels_that_remove_orders_get_room_on_nearly_full_disks_whatever_came_before` and the two after it, and
   `while_the_disks_are_nearly_full_only_a_few_of_a_holders_orders_go_on`.

@@ -81,3 +81,4 @@
 | Unread sockets could hold any amount of memory | [unread-sockets-had-no-limit](unread-sockets-had-no-limit.md) |
 | `userFills` and `orderUpdates` fell ever further behind at a gateway with no replica nearby | [channels-fell-ever-further-behind](channels-fell-ever-further-behind.md) |
 | A resent `cancelByCloid` that had succeeded called its order gone | [resent-cancel-was-called-gone](resent-cancel-was-called-gone.md) |
+| Before `finalize`, a cancel ahead of the clock was rejected for good | [early-cancel-was-rejected-for-good](early-cancel-was-rejected-for-good.md) |

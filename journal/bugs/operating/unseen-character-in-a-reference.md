@@ -13,7 +13,9 @@ in reach.
 
 Under rules 5 the engine keeps a payment by how its reference looks: without unseen characters, with single spaces, and
 with accents composed. That covers every API, and refuses no program. The exact text is looked up first, for payments of
-rules 4. Those kept only a hash, so one that was made with an unseen character is found only by that same text.
+rules 4. Those kept only a hash, so one that was made with an unseen character was found only by that same text. An
+independent test paid such deposits twice across `finalize`. So the usual line ends, spaces and byte-order mark are now tried
+around it too (`payments_of_rules_4_still_count_and_vouch_only_for_what_is_known_of_them`). A hash gives no other form away.
 
 **Test.** `no_payment_takes_a_reference_with_an_unseen_character` in the command line, and
 `fixes::authority::reference_is_as_it_looks` in the engine's tests.

@@ -95,9 +95,13 @@ impl Browser {
     }
 
     #[track_caller]
-    pub fn await_text(&self, selector: &str, wanted: &str) {
+    pub fn await_text(&self, selector: &str, wanted: &str) -> String {
         let start = Instant::now();
-        while !self.text(selector).contains(wanted) {
+        loop {
+            let text = self.text(selector);
+            if text.contains(wanted) {
+                return text;
+            }
             assert!(start.elapsed().as_secs() < 120, "{selector} lacks {wanted:?}:\n{}", self.text("body"));
             std::thread::sleep(Duration::from_millis(100));
         }

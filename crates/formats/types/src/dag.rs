@@ -171,11 +171,6 @@ impl Anchor {
         self.next_rules.unwrap_or(self.rules)
     }
 
-    /// Whether workers and gateways hold clients back for nearly full disks. Those of release 0.4.0 cannot be told to.
-    pub fn spares_full_disks(&self) -> bool {
-        self.seal.disks_full && self.required_rules() >= Rules::V5
-    }
-
     /// The number of shards that holders are dealt to.
     pub fn dealt(&self) -> u8 {
         self.cut.shards().saturating_sub(self.undealt)

@@ -179,6 +179,8 @@ def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> No
     connection = HTTPSConnection(options.gateways[0], context=options.tls_context())
     connection.request("GET", "/v1/openapi.json")
     description = json.load(connection.getresponse())
+    # Validating can outlast an idle connection. The next request opens another.
+    connection.close()
     openapi_spec_validator.validate(description)
     untried = set(description["paths"])
     headers: dict[str, str] = {}

@@ -8,6 +8,10 @@ use unicode_normalization::UnicodeNormalization;
 use super::Access;
 use crate::block::Switches;
 
+/// What files put around a field. Rules 4 kept only a hash, so their payments can be sought in these forms alone.
+const OLD_STARTS: [&str; 4] = ["", " ", "\t", "\u{feff}"];
+const OLD_ENDS: [&str; 8] = ["", " ", "\t", "\u{a0}", "\r", "\n", "\r\n", " \r"];
+
 pub struct Reference {
     /// By which its payment is kept.
     pub hash: Digest,
@@ -25,7 +29,11 @@ impl Access {
         let exact = kept_as(text);
         let is_new = exact.is_valid && self.registry.payment(exact.hash).is_none();
         if is_new && switches.has(AuthorityFix::ReferenceIsAsItLooks) {
-            kept_as(&as_it_looks(text))
+            let look = as_it_looks(text);
+            let mut old_forms = OLD_STARTS
+                .iter()
+                .flat_map(|start| OLD_ENDS.map(|end| kept_as(&format!("{start}{look}{end}"))));
+            old_forms.find(|it| self.registry.payment(it.hash).is_some()).unwrap_or_else(|| kept_as(&look))
         } else {
             exact
         }

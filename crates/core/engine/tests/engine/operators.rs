@@ -219,6 +219,7 @@ fn payments_of_rules_4_still_count_and_vouch_only_for_what_is_known_of_them() {
     };
     for (payment, rejection) in [
         (credit(100, "a\r"), ReferenceUsed),
+        (credit(100, "a"), ReferenceUsed),
         (credit(1, "b"), AwaitsApproval),
         (pay(8), ReferenceTaken),
         (pay(9), ReferenceUnclear),

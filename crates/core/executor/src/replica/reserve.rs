@@ -35,7 +35,7 @@ struct Credit {
 impl Reserve {
     /// Counts the batches of an anchor.
     pub fn note(&mut self, anchor: &Anchor, bytes: impl FnOnce() -> usize) {
-        if !anchor.spares_full_disks() {
+        if !anchor.seal.disks_full {
             return self.0 = None;
         }
         let fresh = Credit { bytes: MOST_BYTES, change_bytes: 0, time: anchor.time, resting_orders: 0 };

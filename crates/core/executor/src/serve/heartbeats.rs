@@ -39,7 +39,7 @@ impl Heartbeats {
         let (was_serving, told_height, told_clock, told_shards, told_rules) =
             std::mem::replace(&mut self.told, (serving, height, clock, shards, rules));
         let changed = (serving, clock, shards, rules) != (was_serving, told_clock, told_shards, told_rules);
-        let disks_full = anchor.spares_full_disks();
+        let disks_full = anchor.seal.disks_full;
         let changed = changed | (std::mem::replace(&mut self.told_disks_full, disks_full) != disks_full);
         let advanced = serving && height != told_height;
         if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {

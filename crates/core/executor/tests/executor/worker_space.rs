@@ -78,14 +78,19 @@ fn a_restart_forgets_no_full_disk_though_its_worker_has_stopped() {
 
 #[test]
 fn nearly_full_disks_take_a_burst_of_idle_cancels_and_then_only_a_trickle() {
-    let mut world = World::with_venue_under(seal::Rules::V5, 1, frequent());
-    for (disks_full, cancels, capacity) in
-        [(false, 90_000, 2_000_000), (true, 40_000, 2_000_000), (true, 50_000, 1_000), (false, 1, 2_000_000)]
-    {
-        world.next.seal.disks_full = disks_full;
-        world.junk(1, cancels);
-        world.run_ms(100);
-        assert_eq!(world.policies.last().unwrap().1, capacity, "after {cancels}");
+    for rules in [seal::Rules::V4, seal::Rules::V5] {
+        let mut world = World::with_venue_under(rules, 1, frequent());
+        for (disks_full, cancels, capacity) in [
+            (false, 90_000, 2_000_000),
+            (true, 40_000, 2_000_000),
+            (true, 50_000, 1_000),
+            (false, 1, 2_000_000),
+        ] {
+            world.next.seal.disks_full = disks_full;
+            world.junk(1, cancels);
+            world.run_ms(100);
+            assert_eq!(world.policies.last().unwrap().1, capacity, "after {cancels}");
+        }
     }
 }
 

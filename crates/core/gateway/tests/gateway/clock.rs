@@ -186,6 +186,8 @@ fn early_cancels_let_in(age_ms: u64) -> usize {
     assert!(!is_let_in(&mut rig, wall_ms, true));
     let (height, time, clock) = (rig.height(), rig.venue_ms(), clock::ClockState::Unconfirmed);
     rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time, clock, shards: 2 });
+    assert!(!is_let_in(&mut rig, wall_ms, true), "rules 4 would reject it for good");
+    rig.hear(executor(0), peer::ToGateway::Required(seal::Rules::V5));
     assert!(!is_let_in(&mut rig, wall_ms, false) && !is_let_in(&mut rig, wall_ms + 1_001, true));
     (age_ms..age_ms + 10_000).take_while(|ago_ms| is_let_in(&mut rig, wall_ms - ago_ms, true)).count()
 }
