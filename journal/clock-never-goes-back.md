@@ -36,12 +36,19 @@ A restore is the hard one: it discards blocks, so a clock that runs on from the 
 
 | option for a restore | verdict |
 |---|---|
-| As a cold start | A cancel or an exit that expired in the undone blocks could run if resent before `set-clock`. Used only where the replicas run in the operator's folder |
+| As a cold start | A cancel or an exit that expired in the undone blocks could run if resent before `set-clock`. Not used |
 | Make no block until the operator confirms | `set-clock` is itself ordered in a block, and nobody could cancel |
 | **Leap as far as the operator's own clock agreed when it planned the restore** | Chosen. That is past every undone block, and a wrong leap takes that clock and four others |
 
-The time is in the cluster file's `restore.backup`, between the two parts that 0.4.0 reads. A forced start has no such plan, and is a cold start:
-it undoes only as much time as its survivors lagged.
+The time is in the cluster file's `restore.backup`, between the two parts that 0.4.0 reads. A forced start has no such plan, nor has a restore
+on the replicas' own clock. Its survivor may have been away for a day, or its clocks may be a day ahead, and the disks and readings are the same.
+
+| option for a forced start | verdict |
+|---|---|
+| As a cold start | Tried, and undone. [An expired cancel ran](bugs/clock/expired-cancel-ran-after-a-forced-start.md), with every clock right |
+| Leap by 5 minutes, and then wait | The same, for a survivor that lags by more |
+| Make no block until a second flag confirms the clocks | Safe both ways, and not built. The released command would no longer start a venue after 5 minutes |
+| **Leap as far as four wall clocks agree** | Chosen, as in 0.4.0. A wrong leap takes four wrong clocks |
 
 ## Saying so
 

@@ -103,9 +103,10 @@ disks are the same in both cases, but for their times. So a rule must use times,
 | The later last commit wins | Strays that get a fourth commit again |
 | **Stay, if the own last commit is later than the other's beginning** | Chosen. It can only keep a node from following, so wrong clocks make nothing worse than a wait |
 
-An epoch's date is taken once, from four wall clocks at its first commit. It is in the marks and at the end of a greeting, where 0.4.0 reads
+An epoch's date is taken once, from the median of the wall clocks at its first commit. It is in the marks and at the end of a greeting, where 0.4.0 reads
 nothing. An undated history is followed only while it trades. A node that is trading follows nobody. A time over 5 minutes in the future does not
-count against a history that trades, since a restore is the cure for a clock that ran ahead. Gateways and followers know only their epoch's date,
+count against a history that trades, since a restore is the cure for a clock that ran ahead. For a node without commits, no time in the future
+counts. Gateways and followers know only their epoch's date,
 and no cold start needs them, so they follow only what trades.
 
 Three strays that never restarted are still caught up, and can take an empty replica in. So one that has no quorum, and is greeted by a history

@@ -356,7 +356,7 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
 }
 
 #[test]
-fn a_forced_start_follows_the_wall_clocks_when_told_to_and_keeps_the_keys_and_blocks_of_both_epochs_apart() {
+fn a_forced_start_follows_the_wall_clocks_and_keeps_the_keys_and_blocks_of_both_epochs_apart() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     let ran = succeed(&dir, "withdraw 1 --as ann --json");
@@ -374,8 +374,6 @@ fn a_forced_start_follows_the_wall_clocks_when_told_to_and_keeps_the_keys_and_bl
     let env = env.each_ref().map(|(name, value)| (*name, value.as_str()));
     let is_forced = |node| is_primary(node) && in_replicas(&[0, 1, 2, 3])(node);
     venue.start_with(is_forced, " --force-start", &env);
-    await_status(&dir, |status| status["orders"]["cause"] == "unconfirmed_clock");
-    succeed(&dir, "operator set-clock");
     await_status(&dir, |status| status["orders"]["cause"] == "no_market");
     eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
     venue.start_with(|node| is_primary(node) && !is_forced(node), "", &env);

@@ -12,6 +12,7 @@ The code and tests of the fixes to set-backs went with them, but for what reads 
 | After a partition the venue's clock was seconds behind, and honest keys were from the future | [dropped-anchors-set-the-clock-back](dropped-anchors-set-the-clock-back.md) |
 | An outage had no reopening if a takeover dropped the seal that said it | [dropped-seal-hid-an-outage](dropped-seal-hid-an-outage.md) |
 | A key that ran before its time ran again after `set-clock` | [early-key-ran-twice](early-key-ran-twice.md) |
+| A cancel that had expired ran after a forced start | [expired-cancel-ran-after-a-forced-start](expired-cancel-ran-after-a-forced-start.md) |
 | After the clock was set back, paging `userFillsByTime` skipped every later fill | [fills-by-time-after-set-back](fills-by-time-after-set-back.md) |
 | After `set-clock` put the clock back, one old reading kept a gateway hours ahead | [gateway-believed-one-reading](gateway-believed-one-reading.md) |
 | Putting the hosts' clocks back by a few seconds stopped trading | [gateway-clock-stayed-ahead](gateway-clock-stayed-ahead.md) |

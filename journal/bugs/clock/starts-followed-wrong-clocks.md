@@ -5,8 +5,9 @@
   was due.
 - **Cause:** An operator's being at hand was taken for a confirmation of the clocks.
 - **Fix:** They [leap by 5 minutes at most](../../clock-never-goes-back.md#options), as a cold start does. A restore
-  counts those from the operator's own clock at its planning.
+  counts those from the operator's own clock at its planning. For a start that has no such clock, the fix was
+  [undone](expired-cancel-ran-after-a-forced-start.md).
 - **Cost:** One command after a longer outage, or `up --set-clock`.
-- **Tests:** the simulator's `a_forced_start_follows_no_far_leap_of_the_clocks_unasked`,
+- **Tests:** the simulator's `known_issue_a_forced_start_follows_no_far_leap_of_the_clocks_unasked`,
   `a_restore_follows_no_far_leap_of_the_clocks_unasked` and `a_restore_leaps_as_far_as_the_operators_clock_agrees`, and
   `a_folder_from_yesterday_and_a_backup_from_last_week_come_up_trading_once_the_clock_is_confirmed`.

@@ -21,9 +21,11 @@
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](forced-start-lacks-a-batch.md) |
 | A forced start with four intact disks undid a confirmed cancel | [forced-start-left-a-survivor-out](forced-start-left-a-survivor-out.md) |
 | Four stray machines made the venue set all its data aside | [four-strays-took-over](four-strays-took-over.md) |
+| Gateways never followed a restore that undid a start on fast clocks | [gateways-kept-a-misdated-epoch](gateways-kept-a-misdated-epoch.md) |
 | A change of workers dealt holders to a shard that could certify nothing | [holders-dealt-to-workers-apart](holders-dealt-to-workers-apart.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](hole-in-a-log.md) |
 | On slow disks, a vote for a dead leader's anchor cost a second election | [late-vote-outranked-the-successor](late-vote-outranked-the-successor.md) |
+| A survivor that had missed an epoch forced a start without one that had not | [later-survivor-was-not-awaited](later-survivor-was-not-awaited.md) |
 | A leader struck out two replicas that only it could not hear, and four linked ones then elected nobody | [leader-struck-whom-others-heard](leader-struck-whom-others-heard.md) |
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |
 | After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](no-certificate-after-late-workers.md) |
@@ -35,6 +37,7 @@
 | The checker and the manual gave restarted primaries 750 ms that the contract does not | [restart-had-750-ms-more](restart-had-750-ms-more.md) |
 | A restart hid that a log was empty or damaged, and the venue then undid a confirmed deposit | [restart-hid-an-empty-disk](restart-hid-an-empty-disk.md) |
 | After a cold start, retries were turned away for batches that would never be committed | [retry-waited-for-a-lost-batch](retry-waited-for-a-lost-batch.md) |
+| One slow clock in a forced start shut the absent replicas out | [slow-clock-misdated-an-epoch](slow-clock-misdated-an-epoch.md) |
 | On slow disks, syncs that nobody needed still made a few gaps longer than four | [slow-disks-still-stalled](slow-disks-still-stalled.md) |
 | Links that slowed down and delivered in lumps cost the leader its term, and blocks stopped for over 5 s | [slow-links-deposed-the-leader](slow-links-deposed-the-leader.md) |
 | A gateway stayed with the workers of a region that slowed by degrees | [slow-region-kept](slow-region-kept.md) |

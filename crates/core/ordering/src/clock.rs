@@ -6,9 +6,10 @@
 //! | the wall clocks are | and | the venue's clock |
 //! |---|---|---|
 //! | ahead | the venue is running | runs on |
-//! | up to 5 minutes ahead | it starts, cold or by force | leaps |
-//! | further ahead, or may be | it starts, cold or by force | runs on [unconfirmed](ClockState::Unconfirmed) |
+//! | up to 5 minutes ahead | it starts cold | leaps |
+//! | further ahead, or may be | it starts cold | runs on [unconfirmed](ClockState::Unconfirmed) |
 //! | ahead | it is restored | first leaps as far as the operator's own clock agreed, and then as above |
+//! | ahead | it is forced, or restored with no such clock | first leaps as far as four of them agree, and then as above |
 //! | ahead | it is new, or leaves rules before 4, or the operator says `set-clock` | leaps |
 //! | behind | | runs on |
 //! | behind | the operator says `set-clock` | [eases](ClockState::Easing) |
@@ -65,9 +66,12 @@ impl Tip {
         // The manuals of the releases before 0.4.0 promised that an upgrade resumes by itself.
         let is_new = tip.height == Height(0) || tip.rules < Rules::CURRENT;
         let leap_ms = is_starting.then_some(if is_new { u64::MAX } else { LONGEST_LEAP_MS });
-        // A restored chain does not show the last time that was used.
-        let vouched = if view.history.is_ahead_of(&view.chain) { view.history.restored } else { 0 };
-        Self { time: tip.time, state: tip.seal.clock, leap_ms, vouched }
+        Self {
+            time: tip.time,
+            state: tip.seal.clock,
+            leap_ms,
+            vouched: view.history.undone_until(&view.chain),
+        }
     }
 }
 
@@ -77,6 +81,8 @@ pub struct Clock {
     last: (u64, Micros),
     /// The true time lay in this range, at the last monotonic time at which four wall clocks were in reach.
     walls: Option<(RangeInclusive<UnixMillis>, Micros)>,
+    /// The median of those clocks then, or the earlier of two.
+    median: UnixMillis,
     leaps_until_us: Micros,
     eases_until_us: Micros,
     skip_to: UnixMillis,
@@ -115,11 +121,17 @@ impl Clock {
         let wrong = if Bug::TrustTheClocksInReach.is_planted() { (clocks.len() - 1) / 2 } else { QUORUM - 1 };
         if let (Some(&earliest), Some(&latest)) = (least.get(wrong), most.get(wrong)) {
             self.walls = Some((earliest..=latest, now_us));
+            self.median = least[least.len() / 2];
         }
     }
 
+    /// The likeliest true time. With four clocks in reach, one that is wrong moves an end of their range, but not this.
+    pub fn median_wall(&self, now_us: Micros) -> Option<UnixMillis> {
+        self.walls.as_ref().map(|(_, at_us)| self.median + (now_us - at_us) / 1_000)
+    }
+
     /// The nearest time to `time` that the wall clocks allow.
-    pub fn wall(&self, now_us: Micros, time: UnixMillis) -> Option<UnixMillis> {
+    fn wall(&self, now_us: Micros, time: UnixMillis) -> Option<UnixMillis> {
         let (range, at_us) = self.walls.as_ref()?;
         let since_ms = (now_us - at_us) / 1_000;
         Some(time.min(range.end() + since_ms).max(range.start() + since_ms))

@@ -19,7 +19,7 @@ pub(crate) struct History {
     /// The venue has traded, so a chain that never has is not the venue's.
     born: bool,
     /// What the operator's clock read when that epoch was chosen, if by a restore. Else 0.
-    pub(crate) restored: UnixMillis,
+    restored: UnixMillis,
 }
 
 impl History {
@@ -33,6 +33,19 @@ impl History {
     /// Whether this chain has yet to reach the epoch that the replica is in, as after a restore.
     pub(crate) fn is_ahead_of(self, chain: &Chain) -> bool {
         self.epoch > chain.tip().height.epoch()
+    }
+
+    /// The latest time that blocks may have had which this start has undone. The clock must pass it, or a key that expired there
+    /// could run. Only the plan of a restore sets a bound: a survivor cannot tell for how long the venue went on without it.
+    pub(crate) fn undone_until(self, chain: &Chain) -> UnixMillis {
+        let tip = chain.tip();
+        // An epoch's first block is sealed in the cold start.
+        let begins_epoch = self.is_ahead_of(chain) || !tip.seal.trading;
+        match self.restored {
+            _ if !begins_epoch => 0,
+            planned @ 1.. if tip.height.epoch() <= self.epoch => planned,
+            _ => UnixMillis::MAX,
+        }
     }
 
     /// Whether a replica with this chain may stand for leader.
@@ -97,7 +110,7 @@ impl Primary {
     /// yet, but those say nothing of a commit from before this process.
     pub fn date(&self, now_us: Micros) -> UnixMillis {
         let time = self.committed_time();
-        self.clock.wall(now_us, time).filter(|_| self.joined.is_some()).map_or(time, |wall| wall.max(time))
+        self.clock.median_wall(now_us).filter(|_| self.joined.is_some()).map_or(time, |wall| wall.max(time))
     }
 
     pub fn voted_epoch(&self) -> EpochTag {

@@ -194,7 +194,7 @@ impl Primary {
             snapshot: self.feed.snapshot(),
             has_archive_gap: self.feed.has_archive_gap(&view.chain),
             base: self.dropped(),
-            is_forced: self.election.is_forced(),
+            is_forced: self.election.is_forced() && !survivors::awaits_a_later_history(now_us, view),
             has_executor: self.feed.reported().is_some(),
             blocked_ms: outage::seen_ms(now_us, view),
             executed: self.executed(),

@@ -25,6 +25,16 @@ impl Primary {
         self.view.survivors = survivors;
     }
 
+    /// A survivor in an epoch that this replica has missed cannot link with it, so only its greeting shows that it runs.
+    pub(crate) fn note_later_survivor(&mut self, peer: ReplicaId, is_later: bool) {
+        let (view, peer) = (&mut self.view, Replicas::of(peer.index()));
+        if is_later {
+            (view.survivors, view.later) = (view.survivors | peer, view.later | peer);
+        } else {
+            view.later = view.later - peer;
+        }
+    }
+
     pub(crate) fn watch_survivors(&mut self, now_us: Micros) {
         let (view, others) = (&self.view, self.view.peers.heard(now_us));
         let is_led = others.clone().any(|it| it.standing == Standing::Active && !it.gossip.suspects);
@@ -69,14 +79,21 @@ pub fn awaited(now_us: Micros, view: &View) -> Replicas {
     }
 }
 
+/// If so, this primary must not draw the empty replicas into its own. The later one needs them.
+pub fn awaits_a_later_history(now_us: Micros, view: &View) -> bool {
+    view.later.iter().any(|index| awaited(now_us, view).contains(index))
+}
+
 /// What a primary that forces a start is waiting for, if it is a survivor.
 pub fn complaint(now_us: Micros, view: &View) -> Option<String> {
     let primary = |index| NodeId::Primary(ReplicaId(index as u8)).to_string();
     let awaited = awaited(now_us, view).iter().next()?;
     let listeners = Vec::from_iter(listeners(now_us, ReplicaId(awaited as u8), view).iter().map(primary));
+    let advice =
+        if view.later.contains(awaited) { " It is in a later epoch, so give it the flag." } else { "" };
     Some(format!(
-        "{}, which has run since the venue stopped, and may hold commits that a forced start would lose. If it is gone for \
-         good, replace it, or else delete survivor-{awaited} from the marks of {} and restart them with the flags that they \
+        "{}, which has run since the venue stopped, and may hold commits that a forced start would lose.{advice} If it is gone \
+         for good, replace it, or else delete survivor-{awaited} from the marks of {} and restart them with the flags that they \
          have now",
         primary(awaited),
         listeners.join(", ")

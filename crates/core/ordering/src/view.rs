@@ -58,6 +58,8 @@ pub struct View {
     pub may_trail_a_snapshot: bool,
     /// See [`crate::survivors`].
     pub survivors: Replicas,
+    /// Those that last greeted this process from a history which began after its own had ended.
+    pub later: Replicas,
     pub peers: Peers,
     pub trail: Trail,
     pub holdings: Holdings,
@@ -98,6 +100,7 @@ impl View {
             load: Load::new(layout.shards),
             history: History::default(),
             survivors: Replicas::NONE,
+            later: Replicas::NONE,
             unheld: None,
             may_trail_a_snapshot: false,
             layout,

@@ -55,11 +55,15 @@ fn linking_us(view: &View) -> Micros {
 
 impl Primary {
     /// Another primary has greeted this one, which stays in the history that is `mine`.
-    pub fn note_greeting(&mut self, now_us: Micros, mine: Lineage, peer: ReplicaId, theirs: Lineage) {
+    pub fn note_greeting(&mut self, now: Now, mine: Lineage, peer: ReplicaId, theirs: Lineage) {
+        let now_us = now.mono_us;
         if theirs.is_live && theirs.epoch <= mine.epoch && !theirs.is_with(mine) {
             self.stand_down(now_us);
         }
         let is_later = theirs.begun && theirs.epoch > mine.epoch;
+        let stake =
+            Stake::new(Lineage { is_live: self.is_live(now_us), ..mine }, self.committed_time(), now.wall_ms);
+        self.note_later_survivor(peer, is_later && self.vouches() && stake.yields_to(theirs));
         if is_later && self.visit.is_none() && self.is_homeless(now_us, mine) {
             tracing::warn!(epoch = %theirs.epoch, "listening for the venue's history, since none is live");
             self.visit = Some(Visit { hosts: BTreeMap::new(), home: mine, turn: (theirs, now_us) });

@@ -154,19 +154,22 @@ pub struct Stake {
     pub is_live: bool,
     /// The history is known to have been going on at this time.
     pub until: UnixMillis,
-    pub wall_ms: UnixMillis,
+    /// That time has yet to come, so it shows only that the clocks were wrong.
+    pub is_misdated: bool,
 }
 
 impl Stake {
     /// Of a node that greets as `mine`. Only a primary knows the time of a commit.
     pub fn new(mine: Lineage, committed: UnixMillis, wall_ms: UnixMillis) -> Self {
-        Self { is_live: mine.is_live, until: mine.began.max(committed), wall_ms }
+        let until = mine.began.max(committed);
+        // Its own clock may be the wrong one, so a node with commits to lose asks for a wide margin.
+        let margin_ms = if committed == 0 { 0 } else { LONGEST_LEAP_MS };
+        Self { is_live: mine.is_live, until, is_misdated: until > wall_ms + margin_ms }
     }
 
-    /// Whether it gives way to a history that is going on. A time far in the future shows only that the clocks were wrong.
+    /// Whether it gives way to a history that is going on.
     pub fn yields_to(self, theirs: Lineage) -> bool {
-        let is_misdated = self.until > self.wall_ms + LONGEST_LEAP_MS;
-        !self.is_live && (theirs.began >= self.until || theirs.began == 0 || is_misdated)
+        !self.is_live && (theirs.began >= self.until || theirs.began == 0 || self.is_misdated)
     }
 }
 

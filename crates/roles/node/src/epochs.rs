@@ -135,7 +135,7 @@ impl Epochs {
     fn follow(&mut self, primary: &mut Primary) -> Result<()> {
         let now = now();
         for (peer, theirs) in self.unread.drain(..) {
-            primary.note_greeting(now.mono_us, self.lineage, peer, theirs);
+            primary.note_greeting(now, self.lineage, peer, theirs);
         }
         self.is_live.store(primary.is_live(now.mono_us), Ordering::Relaxed);
         self.vouches.store(primary.vouches(), Ordering::Relaxed);

@@ -164,8 +164,10 @@ fn known_issue_a_cold_start_does_not_follow_clocks_that_are_all_four_minutes_ahe
     });
 }
 
+/// Nothing tells them from a survivor that has been away for that long (`journal/clock-never-goes-back.md`).
 #[test]
-fn a_forced_start_follows_no_far_leap_of_the_clocks_unasked() {
+#[should_panic(expected = "the clock leaps by")]
+fn known_issue_a_forced_start_follows_no_far_leap_of_the_clocks_unasked() {
     tell(4, |story, traders| {
         let (order, before) = (Vec::from_iter(ReplicaId::all()), story.world.witness.newest.time);
         story.stop(&story.nodes_of(&order));
@@ -173,6 +175,59 @@ fn a_forced_start_follows_no_far_leap_of_the_clocks_unasked() {
         story.force(&order[3..], &[])?;
         story.start(&story.nodes_of(&order[..3]));
         story.expect_no_trace_of_the_clocks(before, traders)
+    });
+}
+
+/// The clocks are right: their step stands for the outage.
+#[test]
+fn a_key_that_expired_while_the_only_survivor_was_away_never_runs_after_a_long_outage() {
+    tell(4, |story, _| {
+        let key = Key::new(story.ask_the_time()?, 7);
+        let action = Action::CancelAll { account: None, market: None, agent: None };
+        let entry = Entry { sender: Traders::senders()[0].id, key, action };
+        let (order, kept) = story.go_on_without_a_follower()?;
+        assert_eq!(story.verdict_of(entry.clone())?, Verdict::Expired);
+        story.stop_and_go_back_to(kept, true);
+        story.set_wall_clocks(HOUR_MS);
+        story.force(&order[..1], &order[1..])?;
+        story.await_all_in(story.epoch())?;
+        assert!(story.world.witness.newest.time > key.deadline(), "the key's time has come again");
+        assert!(matches!(story.verdict_of(entry)?, Verdict::Expired | Verdict::TooOld));
+        Ok(())
+    });
+}
+
+#[test]
+fn absent_replicas_follow_a_forced_start_in_which_one_clock_was_slow() {
+    tell(4, |story, _| {
+        let (order, kept) = story.go_on_without_a_follower()?;
+        story.stop_and_go_back_to(kept, false);
+        story
+            .nodes_of(&order[1..2])
+            .into_iter()
+            .for_each(|it| story.world.nodes[it].clock_error_ms = -HOUR_MS);
+        story.force(&order[..1], &order[1..4])?;
+        story.start(&story.nodes_of(&order[4..]));
+        story.await_all_in(story.epoch())
+    });
+}
+
+#[test]
+fn gateways_follow_a_restore_from_an_epoch_that_began_on_clocks_three_minutes_ahead() {
+    tell(4, |story, _| {
+        let order = Vec::from_iter(ReplicaId::all());
+        let (backup, kept) = story.back_up(&order)?;
+        let mut epoch = Epoch(0);
+        for error_ms in [180_000, 0] {
+            story.stop_and_go_back_to(kept, false);
+            epoch = epoch.after_restore();
+            let lineage = Lineage { epoch, backup: epoch.0.into(), since: epoch, ..Lineage::default() };
+            order.iter().for_each(|&replica| story.put_back(replica, &backup, lineage));
+            story.set_wall_clocks(error_ms);
+            story.start(&story.nodes_of(&order));
+            story.await_all_in(epoch)?;
+        }
+        Ok(())
     });
 }
 
@@ -316,13 +371,27 @@ impl Story<'_> {
         self.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))
     }
 
+    /// For longer than a key lives. Returns the replicas with that one first, and a block that it has.
+    fn go_on_without_a_follower(&mut self) -> Result<(Vec<ReplicaId>, BlockHeader), Failure> {
+        let (mut order, kept) = (Vec::from_iter(ReplicaId::all()), self.world.witness.newest);
+        self.world.run_for(1_000 * MS)?;
+        order.rotate_left(self.world.witness.leader().index() + 1);
+        self.stop(&self.nodes_of(&order[..1]));
+        self.world.run_for(12_000 * MS).map(|()| (order, kept))
+    }
+
+    /// Stops every replica, before a start that may undo what followed `kept`.
+    fn stop_and_go_back_to(&mut self, kept: BlockHeader, is_a_long_outage: bool) {
+        self.stop(&self.nodes_of(&Vec::from_iter(ReplicaId::all())));
+        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+        (self.world.witness.clock_may_lead, self.world.witness.time.is_confirmed) = (true, is_a_long_outage);
+    }
+
     /// Restores a backup that is this old, on clocks with this error. Returns the true time.
     fn restore_after(&mut self, age_ms: i64, error_ms: i64) -> Result<u64, Failure> {
         let order = Vec::from_iter(ReplicaId::all());
         let (backup, kept) = self.back_up(&order)?;
-        self.stop(&self.nodes_of(&order));
-        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
-        (self.world.witness.clock_may_lead, self.world.witness.time.is_confirmed) = (true, age_ms > 0);
+        self.stop_and_go_back_to(kept, age_ms > 0);
         let epoch = Epoch(0).after_restore();
         let lineage = Lineage { epoch, backup: 1, since: epoch, ..Lineage::default() };
         order.iter().for_each(|&replica| self.put_back(replica, &backup, lineage));

@@ -54,6 +54,35 @@ fn a_second_forced_start_waits_for_a_survivor() {
     });
 }
 
+#[test]
+fn a_survivor_that_missed_an_epoch_waits_for_one_that_did_not() {
+    assert_all_pass(|seed| {
+        tell(seed, |story, order| {
+            let (stale, current) = (story.primary_of(order[0]), story.primary_of(order[1]));
+            story.force(&order[1..=QUORUM], &[])?;
+            let kept = story.world.witness.newest;
+            story.trade_until_a_disaster(order, &[])?;
+            story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
+            story.wipe(&story.nodes_of(&order[2..]));
+            story.start(&story.nodes_of(&order[..=QUORUM]));
+            story.wait_beats(20)?;
+            if seed % 2 == 0 {
+                story.stop(&current);
+            }
+            for process in [stale, current] {
+                story.stop(&process);
+                story.start_by_force(&process);
+                story.wait_beats(20)?;
+            }
+            story.await_replicas(&order[..=QUORUM])?;
+            story.start(&story.nodes_of(&order[QUORUM + 1..]));
+            story.wait_beats(2)?;
+            story.expect_kept(kept.height)?;
+            story.settle_in(story.epoch())
+        })
+    });
+}
+
 /// Nothing tells it from a machine that is lost (`journal/survivors.md`).
 #[test]
 #[should_panic(expected = "undoes block")]

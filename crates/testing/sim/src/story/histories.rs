@@ -247,13 +247,17 @@ impl Story<'_> {
 
     /// Every node must end in `epoch`, on the chain that the witness has seen, and the venue must trade.
     pub(super) fn settle_in(&mut self, epoch: Epoch) -> Result<(), Failure> {
-        self.wait_for("every node to enter the epoch", |world, _| {
-            world.nodes.iter().all(|it| it.lineage.epoch == epoch)
-        })?;
+        self.await_all_in(epoch)?;
         self.demand_progress()?;
         let last = self.world.witness.newest.height.max(Height(1).in_epoch(epoch));
         self.wait_for("every executor to reach the last block", |world, _| {
             world.witness.heights.values().all(|&it| it >= last)
+        })
+    }
+
+    pub(super) fn await_all_in(&mut self, epoch: Epoch) -> Result<(), Failure> {
+        self.wait_for("every node to enter the epoch", |world, _| {
+            world.nodes.iter().all(|it| it.lineage.epoch == epoch)
         })
     }
 

@@ -37,7 +37,7 @@ impl World<'_> {
                 if let (Some(Program::Primary(primary)), NodeId::Primary(peer)) =
                     (&mut self.nodes[index].program, peer)
                 {
-                    primary.note_greeting(now.mono_us, mine, peer, theirs);
+                    primary.note_greeting(now, mine, peer, theirs);
                 }
             }
         }
