@@ -115,7 +115,11 @@ impl Primary {
         let histories = heard.clone().map(|it| visit.history_of(it.author));
         let histories = histories.filter(|&it| it.is_with(visit.home) || stake.yields_to(it));
         let history = histories.filter(is_going_on).max_by_key(|it| (it.began, it.epoch, it.begun))?;
-        let strangers = self.view.peers.all().filter(|it| !is_of(it, history)).map(|it| it.author.index());
+        // A forced start must also wait for those of a history that may have followed this one.
+        let is_later =
+            |it: Lineage| it.epoch > history.epoch && Stake::new(history, 0, now.wall_ms).yields_to(it);
+        let is_stranger = |it: &&Heard| !is_of(it, history) && !is_later(visit.history_of(it.author));
+        let strangers = self.view.peers.all().filter(is_stranger).map(|it| it.author.index());
         Some((history, self.view.survivors - strangers.collect()))
     }
 

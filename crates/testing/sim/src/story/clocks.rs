@@ -12,8 +12,8 @@ use tidewater_types::peer::{ClockOrder, ToPrimary};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::risk::Status;
 use tidewater_types::{
-    AccountId, Action, Effect, Entry, Epoch, Height, Key, MarketId, Micros, Money, NodeId, Price, REPLICAS,
-    Refusal, ReplicaId, SenderId,
+    AccountId, Action, Effect, Entry, Epoch, GatewayId, Height, Key, MarketId, Micros, Money, NodeId, Price,
+    QUORUM, REPLICAS, Refusal, ReplicaId, SenderId,
 };
 
 use super::Story;
@@ -199,36 +199,24 @@ fn a_key_that_expired_while_the_only_survivor_was_away_never_runs_after_a_long_o
 
 #[test]
 fn absent_replicas_follow_a_forced_start_in_which_one_clock_was_slow() {
-    tell(4, |story, _| {
-        let (order, kept) = story.go_on_without_a_follower()?;
-        story.stop_and_go_back_to(kept, false);
-        story
-            .nodes_of(&order[1..2])
-            .into_iter()
-            .for_each(|it| story.world.nodes[it].clock_error_ms = -HOUR_MS);
-        story.force(&order[..1], &order[1..4])?;
-        story.start(&story.nodes_of(&order[4..]));
-        story.await_all_in(story.epoch())
-    });
+    tell(4, |story, _| force_with_slow_clocks(story, 1));
+}
+
+#[test]
+#[should_panic(expected = "every node to enter the epoch")]
+fn known_issue_absent_replicas_follow_a_forced_start_in_which_two_of_four_clocks_were_slow() {
+    tell(1, |story, _| force_with_slow_clocks(story, 2));
 }
 
 #[test]
 fn gateways_follow_a_restore_from_an_epoch_that_began_on_clocks_three_minutes_ahead() {
-    tell(4, |story, _| {
-        let order = Vec::from_iter(ReplicaId::all());
-        let (backup, kept) = story.back_up(&order)?;
-        let mut epoch = Epoch(0);
-        for error_ms in [180_000, 0] {
-            story.stop_and_go_back_to(kept, false);
-            epoch = epoch.after_restore();
-            let lineage = Lineage { epoch, backup: epoch.0.into(), since: epoch, ..Lineage::default() };
-            order.iter().for_each(|&replica| story.put_back(replica, &backup, lineage));
-            story.set_wall_clocks(error_ms);
-            story.start(&story.nodes_of(&order));
-            story.await_all_in(epoch)?;
-        }
-        Ok(())
-    });
+    tell(4, |story, _| restore_on_fast_clocks_and_again(story, false));
+}
+
+#[test]
+#[should_panic(expected = "every node to enter the epoch")]
+fn known_issue_a_gateway_follows_that_restore_though_it_was_down_until_the_wrong_date_had_passed() {
+    tell(1, |story, _| restore_on_fast_clocks_and_again(story, true));
 }
 
 #[test]
@@ -326,6 +314,40 @@ fn every_page_by_time_is_a_plain_filter_of_all_the_rows_however_the_clocks_step(
         story.world.run_for(1_000 * MS)?;
         story.check_pages(12)
     });
+}
+
+fn force_with_slow_clocks(story: &mut Story, slow: usize) -> Result<(), Failure> {
+    let (order, kept) = story.go_on_without_a_follower()?;
+    story.stop_and_go_back_to(kept, false);
+    for index in story.nodes_of(&order[1..=slow]) {
+        story.world.nodes[index].clock_error_ms = -HOUR_MS;
+    }
+    story.force(&order[..1], &order[1..QUORUM])?;
+    story.start(&story.nodes_of(&order[QUORUM..]));
+    story.await_all_in(story.epoch())
+}
+
+fn restore_on_fast_clocks_and_again(story: &mut Story, a_gateway_is_late: bool) -> Result<(), Failure> {
+    let (order, first) = (Vec::from_iter(ReplicaId::all()), Epoch(0).after_restore());
+    let (backup, kept) = story.back_up(&order)?;
+    let restore = |story: &mut Story, epoch: Epoch, error_ms| {
+        story.stop_and_go_back_to(kept, false);
+        let lineage = Lineage { epoch, backup: epoch.0.into(), since: epoch, ..Lineage::default() };
+        order.iter().for_each(|&replica| story.put_back(replica, &backup, lineage));
+        story.set_wall_clocks(error_ms);
+        story.start(&story.nodes_of(&order));
+    };
+    restore(story, first, 180_000);
+    story.await_all_in(first)?;
+    restore(story, first.after_restore(), 0);
+    if a_gateway_is_late {
+        let gateway = [story.world.index(NodeId::Gateway(GatewayId(0)))];
+        story.stop(&gateway);
+        story.await_replicas(&order)?;
+        story.set_wall_clocks(240_000);
+        story.start(&gateway);
+    }
+    story.await_all_in(first.after_restore())
 }
 
 fn restart_and_reopen(story: &mut Story, traders: &mut Traders, error_ms: i64) -> Result<(), Failure> {

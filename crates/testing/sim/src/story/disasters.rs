@@ -58,13 +58,14 @@ fn a_second_forced_start_waits_for_a_survivor() {
 fn a_survivor_that_missed_an_epoch_waits_for_one_that_did_not() {
     assert_all_pass(|seed| {
         tell(seed, |story, order| {
-            let (stale, current) = (story.primary_of(order[0]), story.primary_of(order[1]));
+            let (stale, current) = (story.nodes_of(&order[..1]), story.nodes_of(&order[1..2]));
             story.force(&order[1..=QUORUM], &[])?;
             let kept = story.world.witness.newest;
             story.trade_until_a_disaster(order, &[])?;
             story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
             story.wipe(&story.nodes_of(&order[2..]));
-            story.start(&story.nodes_of(&order[..=QUORUM]));
+            // Empty replicas may be the only ones to hear it.
+            story.start(&story.nodes_of(&order[usize::from(seed % 4 == 0)..=QUORUM]));
             story.wait_beats(20)?;
             if seed % 2 == 0 {
                 story.stop(&current);
