@@ -66,3 +66,17 @@ The first guess was that the venue had missed the worker's return, since some ca
 4. On a starved machine the audit saw six terms in 2.6 s, four of them handovers to a replica that seemed better placed. An urgent handover has no wait (`Election::better_placed`). The simulator
    shows it when every worker stalls for 60 to 160 ms about once in 0.7 s: 9 to 18 terms in 5 s, and at most one without urgent handovers. It does no harm. The
    longest gap in eight seeds was 174 ms against 168, and p99 was 102 to 130 ms against 102 to 116. So the rule stays, for the worker that is really dead.
+
+## Service checks that were looser than the contract
+
+| check | now |
+|---|---|
+| Any simulated node could halt as superseded | Only a worker that had two processes, or whose shard the operator dropped |
+| Any limp of a gateway excused its clients | Only one that keeps it trailing, or that pauses it again and again |
+| No seed that judges service had random refusals | Sixteen calm or mild seeds do, and 1% of their keys may be late. One key in 16,000 is. On slow links, with half of all attempts refused, up to 13% are late and 1% fail. That known issue is bounded at 25% and 2.5% |
+| A cold start's replay was tried at 5 and 2,000 µs an entry | It must pass up to 500. At 1,000 and 2,000 the gap is bounded by the replay's length. The story of a whole restart still books its frozen executors as a fault |
+| A cancel that was held, and then `unavailable`, was not timed | It is timed like a throttle |
+| A retry was billed its key's whole cost again | It costs its list price |
+| A reopening could be 2.25 s too long | 0.75 s, unless the fault struck workers. No block shows when those are back |
+| A test waited 3 s for a lower capacity | The ledger's own test allows 300 ms |
+| A stall of 500 ms could lose all its time | 81% must be admitted, and 90% is a known issue. Saving up more would break the bound of 110% after a real silence |

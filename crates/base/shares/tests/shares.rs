@@ -426,3 +426,16 @@ fn a_copy_that_lay_unread_is_not_refused_for_those_that_overtook_it() {
     let unread = Offer { stamp_ms: START_MS + 3_399, waited_ms: 390, ..quote(2) };
     assert_eq!([unread; 3].map(|it| shares.judge(it).is_ok()), [true, false, false]);
 }
+
+#[test]
+fn a_lower_capacity_holds_for_takes_that_arrive_300_ms_later() {
+    for lowered_ms in (1_000..1_100).step_by(14) {
+        let mut shares = Shares::default();
+        for ms in (0..=lowered_ms + 300).step_by(COMMIT_MS as usize) {
+            shares.advance(START_MS + ms, terms(if ms < lowered_ms { 2_000_000 } else { 200 }), Fixes::ALL);
+        }
+        let room =
+            shares.room(Offer { class: Class::Take, stamp_ms: START_MS + lowered_ms + 300, ..cancel(2) });
+        assert!(room <= 25, "a take may spend {room}");
+    }
+}

@@ -142,9 +142,17 @@ fn takes_out(harm: Harm, node: NodeId) -> bool {
     match harm {
         Harm::Kill(_) | Harm::Restart | Harm::Pause | Harm::Isolate(_) | Harm::Partition => true,
         Harm::Lag { delay_us } => delay_us >= CRIPPLING_LAG_US,
-        Harm::Deafen | Harm::Limp(_) => matches!(node, NodeId::Gateway(_)),
+        Harm::Deafen => matches!(node, NodeId::Gateway(_)),
+        Harm::Limp(limp) => matches!(node, NodeId::Gateway(_)) && is_slow(limp.run_us, limp.stop_us),
         Harm::SlowDisk { .. } => false,
     }
+}
+
+/// The contract excuses a gateway that keeps trailing by over 8 ms: in each quarter of a second, and for 4% of the time. A
+/// stop for longer than a gap between blocks is a pause, and excuses the second on either side.
+fn is_slow(run_us: Micros, stop_us: Micros) -> bool {
+    run_us < 250_000 && 25 * stop_us.saturating_sub(8_000) > run_us + stop_us
+        || stop_us >= CRIPPLING_LAG_US && run_us <= 2_000_000
 }
 
 fn label(spec: Fault, struck: Target) -> String {
@@ -166,5 +174,19 @@ fn label(spec: Fault, struck: Target) -> String {
         }
         Harm::SlowDisk { delay_us } => format!("slow disk {target} by {} ms", delay_us / 1000),
         Harm::Deafen => format!("deafen {target}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mild_limp_excuses_nothing_at_a_gateway() {
+        let is_out = |(run_ms, stop_ms): (u64, u64)| {
+            let limp = tidewater_cluster::Limp { run_us: 1_000 * run_ms, stop_us: 1_000 * stop_ms };
+            takes_out(Harm::Limp(limp), NodeId::Gateway(GatewayId(0)))
+        };
+        assert_eq!([(10, 45), (100, 800), (10, 5), (900, 45)].map(is_out), [true, true, false, false]);
     }
 }

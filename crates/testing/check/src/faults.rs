@@ -70,6 +70,10 @@ impl<'a> Faults<'a> {
         !self.during(span).any(|fault| fault.gateways.contains(&gateway))
     }
 
+    pub fn strike_workers(&self, span: &Range<Micros>) -> bool {
+        self.faults.iter().any(|fault| !fault.workers.is_empty() && overlap(&lasts(fault), span))
+    }
+
     /// When replicas were catching up, if it was a restart of primaries that brought the quorum back at `at_us`.
     pub fn catching_up_us(&self, at_us: Micros) -> Option<Range<Micros>> {
         let is_the_end =

@@ -274,7 +274,8 @@ impl Offers<'_> {
             let cut = offer.ran && self.bills.is_cut(offer.name);
             let pulled = offer.ran && offer.class == Class::Make && self.bills.is_pulled(offer.name);
             let (admitted, throttled) = (offer.admitted && !pulled || cut, offer.throttled || cut || pulled);
-            let cost = admitted.then(|| self.bills.cost(offer.name)).flatten().unwrap_or(offer.cost);
+            let cost =
+                (admitted && offer.ran).then(|| self.bills.cost(offer.name)).flatten().unwrap_or(offer.cost);
             visit(Offer { cost, admitted, throttled, cut, ..offer })
         })
     }

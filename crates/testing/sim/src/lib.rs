@@ -106,6 +106,7 @@ pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time, time_beside_a_limper};
 pub use story::{
     change_shards_in_an_overload_between_continents, describe, restart_between_continents, run, run_ambush,
+    run_with_refusals,
 };
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

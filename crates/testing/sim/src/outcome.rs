@@ -37,7 +37,7 @@ pub struct Outcome {
     pub(crate) diary: Vec<String>,
     /// Each node's status when the run ended.
     pub(crate) statuses: Vec<String>,
-    pub(crate) report: Option<Report>,
+    pub report: Option<Report>,
 }
 
 impl Outcome {

@@ -75,6 +75,14 @@ pub fn run(seed: u64) -> Outcome {
     outcome
 }
 
+/// Runs a seed that judges service, with the random refusals that [`run`] spares it.
+pub fn run_with_refusals(seed: u64) -> Outcome {
+    refuse_at_random(REFUSE_ONE_IN);
+    let outcome = tell(seed, Profile::of(seed), None);
+    refuse_at_random(0);
+    outcome
+}
+
 /// What a seed draws, in one line, without running it.
 pub fn describe(seed: u64) -> String {
     draw(seed, Profile::of(seed)).0.to_string()

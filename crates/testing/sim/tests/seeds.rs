@@ -1,3 +1,4 @@
+use tidewater_check::Promise;
 use tidewater_policy::planted::refuse_at_random;
 use tidewater_sim::{Ambush, Coverage, Outcome, run, run_ambush, run_history, run_many, run_many_of};
 
@@ -183,14 +184,42 @@ fn blocks_come_soon_after_a_long_outage() {
     assert_all_pass(0..48, |seed| run_ambush(Ambush::OutlastEveryTimer, seed));
 }
 
+/// Of each 1,000 keys, so many may be late, and a tenth as many refused. Nothing else may break. Returns how many were late.
+fn late_within(per_1000: u64, outcome: &Outcome) -> u64 {
+    let violations = &outcome.report.as_ref().unwrap().violations;
+    let is_bounded = violations.iter().all(|(promise, &count)| match promise {
+        Promise::Late => 1_000 * count <= per_1000 * outcome.coverage.0["keys"],
+        Promise::WronglyThrottled => 10_000 * count <= per_1000 * outcome.coverage.0["keys"],
+        _ => count == 0,
+    });
+    let has_ended = outcome.failure.as_ref().is_none_or(|it| it.starts_with("broken: "));
+    assert!(is_bounded && has_ended, "it has got worse: {outcome}");
+    violations[&Promise::Late]
+}
+
+#[test]
+fn the_engines_refusals_make_hardly_anything_late_on_quick_links() {
+    let calm_or_mild = (0..200).filter(|seed| (1..=4).contains(&(seed % 50)));
+    run_many_of(tidewater_sim::run_with_refusals, calm_or_mild, |outcome| {
+        assert!(outcome.coverage.0["random refusals"] > 0);
+        late_within(10, &outcome);
+        true
+    });
+}
+
 /// The retry waits for its original's commit, and then for its own.
 #[test]
-#[should_panic(expected = "broken: late")]
+#[should_panic(expected = "retries were late")]
 fn known_issue_a_retry_behind_a_copy_that_is_then_refused_is_in_time_on_slow_links() {
-    assert_all_pass(0..12, |seed| {
+    let (mut late, story) = (0, |seed| {
         refuse_at_random(2);
         run_ambush(Ambush::SlowTheLinks, seed)
     });
+    run_many_of(story, 0..12, |outcome| {
+        late += late_within(250, &outcome);
+        true
+    });
+    assert_eq!(late, 0, "retries were late");
 }
 
 #[test]

@@ -23,7 +23,7 @@ use crate::run::Run;
 const OUTAGE_MS: u64 = 1_000;
 const SHORTEST_MS: u64 = 2_000;
 const LONGEST_MS: u64 = 60_000;
-/// A venue may learn this much later than its faults' log that makers can cancel again.
+/// Workers may be back this much later than the faults' log says, and no block shows when.
 const NOTICE_US: Micros = 1_000_000;
 const STALE_MS: u64 = 30_000;
 /// Nobody is liquidated this soon after a halt, a stale price or nearly full disks end.
@@ -160,10 +160,14 @@ impl Outages {
             .map(|pair| pair[0].0..pair[1].0)
             .filter(|gap| gap.end > gap.start + OUTAGE_MS * 1000);
         let restarts = cold_starts.iter().map(|(span, _)| span.start..resumed_us(span.end));
+        let notice_us = |span: &Range<Micros>| match run.faults.strike_workers(span) {
+            true => NOTICE_US,
+            false => run.longest_gap_us(span).min(NOTICE_US),
+        };
         let possible = no_quorum
             .filter(may_count)
             .chain(restarts)
-            .map(|span| span.start..span.end.saturating_add(NOTICE_US));
+            .map(|span| span.start..span.end.saturating_add(notice_us(&span)));
         let last_sealed = |(span, is_sure): &(Range<Micros>, bool)| {
             let (_, time) = seen[place(span.end).checked_sub(1)?];
             is_sure.then(|| time..time + 2 * run.longest_gap_us(span) / 1000)

@@ -29,8 +29,8 @@ impl Case<'_> {
             let is_unavailable = copy.end == End::Unavailable && self.is_within_share(copy) && !excused(copy);
             if self.shares.is(Mark::WronglyThrottled, copy.number) || is_unavailable {
                 broken(Promise::WronglyThrottled, Count::WronglyThrottled, "refused within its share");
-            } else if self.is_throttled_too_late(copy) && !excused(copy) {
-                broken(Promise::WronglyThrottled, Count::WronglyThrottled, "throttled too late");
+            } else if self.is_refused_too_late(copy) && !excused(copy) {
+                broken(Promise::WronglyThrottled, Count::WronglyThrottled, "refused too late");
             }
         }
         let is_order = matches!(first.kind, Kind::Quote | Kind::Take);
@@ -74,12 +74,15 @@ impl Case<'_> {
     }
 
     /// Takes hit a maker's quotes for as long as it does not know that its cancel was refused.
-    fn is_throttled_too_late(&self, copy: &Transmission) -> bool {
-        copy.end == End::Throttled && matches!(copy.class, Some(Class::Cancel | Class::Exit)) && {
-            let next_us = copy.arrived.and_then(|height| self.headers.first_seen_from(Height(height.0 + 1)));
-            let wait = copy.sent_us.max(next_us.unwrap_or(0))..copy.ended_us;
-            wait.end.saturating_sub(wait.start) > self.run.longest_gap_us(&wait)
-        }
+    fn is_refused_too_late(&self, copy: &Transmission) -> bool {
+        matches!(copy.end, End::Throttled | End::Unavailable)
+            && matches!(copy.class, Some(Class::Cancel | Class::Exit))
+            && {
+                let next_us =
+                    copy.arrived.and_then(|height| self.headers.first_seen_from(Height(height.0 + 1)));
+                let wait = copy.sent_us.max(next_us.unwrap_or(0))..copy.ended_us;
+                wait.end.saturating_sub(wait.start) > self.run.longest_gap_us(&wait)
+            }
     }
 
     fn had_time_to_run(&self, copy: &Transmission) -> bool {

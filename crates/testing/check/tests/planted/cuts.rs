@@ -188,3 +188,16 @@ fn a_closing_order_uses_its_list_price_unless_open_interest_rejects_it() {
     throttled_after(plain_take(), UNFILLED).holds();
     throttled_after(take(TimeInForce::FillOrKill, true), Effect::Rejected(Rejection::CannotFill)).holds();
 }
+
+#[test]
+fn a_retry_is_not_billed_again_and_so_excuses_no_throttle() {
+    let mut script = Script::new();
+    let entry = script.entry(5 * T, TAKER, plain_take());
+    script.record(next(5 * T), Record::Detail { message: name(&entry), detail: Detail::Cost(30) });
+    script.run_in(next(5 * T), 5 * T, &entry, UNFILLED);
+    busy_at(&mut script, 8 * T);
+    script.answer(8 * T, &entry, outcome(next(5 * T), UNFILLED));
+    let next_take = script.entry(8 * T, TAKER, plain_take());
+    script.answer(8 * T, &next_take, THROTTLED);
+    script.breaks(WronglyThrottled);
+}

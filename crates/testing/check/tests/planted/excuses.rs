@@ -223,3 +223,18 @@ fn a_cancel_or_an_exit_is_throttled_promptly_or_not_at_all() {
     far.facts.longest_round_trip_us = 220 * MS;
     far.holds();
 }
+
+#[test]
+fn nor_is_a_cancel_over_its_share_held_and_then_called_unavailable() {
+    let refused_after = |wait_us: Micros| {
+        let mut script = Script::new();
+        burst(&mut script, 5 * T, MAKER, 60);
+        let entry = script.entry(5 * T, MAKER, junk_cancel());
+        let copy = script.send(5 * T, &entry);
+        let verdict = client::Verdict::Refused(Refusal::Unavailable);
+        script.events.push(Event::Replied { copy, at_us: 5 * T + wait_us, arrived: height(5 * T), verdict });
+        script
+    };
+    refused_after(260 * MS).holds();
+    refused_after(261 * MS).breaks(WronglyThrottled);
+}

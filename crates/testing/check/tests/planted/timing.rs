@@ -73,7 +73,7 @@ fn a_cold_start_is_an_outage_whatever_the_clocks_say() {
     after_fault(&cold, |script, _| liquidate(script, 5 * T)).breaks(Reopening);
     after_fault(&cold, |script, resting| script.take(6 * T + 100 * MS, resting)).holds();
     after_fault(&cold, turn_a_take_away(6 * T)).holds();
-    after_fault(&cold, turn_a_take_away(7 * T + 200 * MS)).breaks(Reopening);
+    after_fault(&cold, turn_a_take_away(6 * T + 400 * MS)).breaks(Reopening);
     after_fault(&warm, |script, resting| script.take(5 * T, resting)).holds();
     after_fault(&warm, turn_a_take_away(5 * T)).breaks(Reopening);
     // The 2 s count from the first block after it, where a gap shows which that is.

@@ -33,6 +33,7 @@ impl Nemesis {
     pub(super) fn edit_shards(&mut self, world: &mut World) {
         let others = Vec::from_iter((1..=world.scenario.layout.shards).filter(|&it| it != self.shards));
         self.shards = pick(&mut world.random, &others);
+        world.fewest_shards = world.fewest_shards.min(self.shards);
         world.note(format_args!("the operator asks for {} shards", self.shards));
     }
 

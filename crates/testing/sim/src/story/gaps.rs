@@ -138,7 +138,7 @@ fn a_second_failure_in_one_block_stalls_nothing() {
 }
 
 /// Restarts everything 8 s after the last snapshot, on executors that take `entry_us` for each entry.
-fn assert_a_block_follows_the_quorum(entry_us: f64) {
+fn gap_after_the_quorum_us(entry_us: f64) -> Micros {
     let (mut scenario, random) = draw(0, Profile::Calm);
     scenario.set_topology(Topology::Metro);
     scenario.retention.snapshot_every_ms = 20_000;
@@ -155,18 +155,26 @@ fn assert_a_block_follows_the_quorum(entry_us: f64) {
         world.start_at(world.now_us() + 10 * MS, index);
     }
     world.run_until("four to catch up", 5_000 * MS, |world| world.has_a_quorum()).unwrap();
-    let gap_us = next_block_us(world);
-    assert!(gap_us <= 250 * MS, "stalled for {gap_us} us");
+    next_block_us(world)
 }
 
 #[test]
 fn a_cold_start_whose_replay_is_quick_makes_a_block_in_time() {
-    assert_a_block_follows_the_quorum(5.0);
+    for entry_us in [5.0, 100.0, 500.0] {
+        let gap_us = gap_after_the_quorum_us(entry_us);
+        assert!(gap_us <= 250 * MS, "stalled for {gap_us} us, at {entry_us} us an entry");
+    }
 }
 
 /// Primaries vote before their executors have replayed their logs. These would be busy for under a third of the time.
 #[test]
 #[should_panic(expected = "stalled for")]
 fn known_issue_a_cold_start_whose_replay_is_slow_makes_a_block_in_time() {
-    assert_a_block_follows_the_quorum(2_000.0);
+    const MOST_ENTRIES: u64 = 400;
+    let gaps_us = [1_000, 2_000].map(|entry_us| {
+        let gap_us = gap_after_the_quorum_us(entry_us as f64);
+        assert!(gap_us <= 250 * MS + MOST_ENTRIES * entry_us, "it has got worse: {gap_us} us at {entry_us}");
+        gap_us
+    });
+    assert!(gaps_us.iter().all(|&us| us <= 250 * MS), "stalled for {gaps_us:?} us");
 }

@@ -18,7 +18,7 @@ pub struct Unheard {
 impl World<'_> {
     /// Gives the name at `index` to `other`, which is started if it is not running, and returns its holder.
     pub fn displace(&mut self, index: Index, other: Unheard) -> Unheard {
-        self.has_duplicates = true;
+        self.duplicated.push(index);
         let (now_us, peers) = (self.now_us(), 0..self.nodes.len());
         let dialling = peers.clone().filter(|&peer| self.network.path(index, peer).dialling).collect();
         for peer in peers {

@@ -58,7 +58,9 @@ pub struct World<'a> {
     pub is_finalized: bool,
     pub is_store_healed: bool,
     store_period: u64,
-    has_duplicates: bool,
+    /// The nodes that have had two processes, and the fewest shards that the operator has asked for.
+    duplicated: Vec<Index>,
+    pub fewest_shards: u8,
     agenda: Agenda<(Index, Event)>,
     outbox: Outbox,
 }
@@ -84,7 +86,8 @@ impl<'a> World<'a> {
             is_finalized: false,
             is_store_healed: false,
             store_period: 0,
-            has_duplicates: false,
+            duplicated: Vec::new(),
+            fewest_shards: u8::MAX,
             agenda: Agenda::new(),
             outbox: Outbox::default(),
         }
@@ -315,7 +318,8 @@ impl<'a> World<'a> {
         }
         let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
         // A worker whose shard was dropped, and is wanted again, needs new lanes too.
-        let may_be_superseded = self.has_duplicates || self.scenario.first_shards.is_some();
+        let may_be_superseded = matches!(id, NodeId::Worker(_, shard)
+            if shard.0 >= self.fewest_shards || self.duplicated.contains(&index));
         if !(is_full || may_be_superseded && matches!(halt, Halt::Superseded(_))) {
             return Err(format!("{id} halted: {halt}"));
         }
