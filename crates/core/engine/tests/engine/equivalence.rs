@@ -238,6 +238,13 @@ fn a_proposal_at_the_end_of_time_has_the_models_records() {
     run(203_119);
 }
 
+/// Where the engine rejects one take as `NotAuthorised`, the model rejects another as `OrderGone`. It is not known which is right.
+#[test]
+#[should_panic(expected = "seed 300625, block 93")]
+fn known_issue_two_rejected_takes_come_in_the_models_order() {
+    run(300_625);
+}
+
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {
