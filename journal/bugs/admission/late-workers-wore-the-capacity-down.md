@@ -16,3 +16,6 @@ the cut had lowered the backlog from its peak. It changed no result, and one noi
 later than they are at half the load.
 
 **Tests:** `late_workers_keep_the_capacity_that_they_carry` and `late_workers_that_then_become_full_are_relieved`.
+
+**Left.** On real processes, on a badly overloaded host, the capacity still fell under 180,000 in three runs of three. A likely cause
+is that a brief backlog of the executors ends the trial (`known_issue_late_workers_keep_their_capacity_*`). Only a standing one should.

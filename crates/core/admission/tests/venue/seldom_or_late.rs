@@ -41,8 +41,7 @@ fn a_lone_cancel_runs_though_it_lay_unread_behind_an_old_burst() {
 }
 
 /// Debts run out in a stall, so each holder has the credit of one that is alone.
-#[test]
-fn costly_takers_split_the_capacity_of_a_stall_evenly() {
+fn costs_around_a_stall() -> [u32; 4] {
     let (mut engine, mut got) = (Cluster::new(CONTINENTAL, 20_000, &[]).engine, [0; 4]);
     let mut sent_ms = (0..).step_by(4).peekable();
     for ms in (0..5_200).step_by(2) {
@@ -58,6 +57,20 @@ fn costly_takers_split_the_capacity_of_a_stall_evenly() {
             }
         }
     }
+    got
+}
+
+#[test]
+#[should_panic(expected = "over its part")]
+fn known_issue_no_costly_taker_gets_a_tenth_over_its_part_of_the_capacity_around_a_stall() {
+    let got = costs_around_a_stall();
+    assert!(got.iter().all(|&it| it < 11_500), "it has got worse: {got:?}");
+    assert!(got.iter().all(|it| (9_000..11_000).contains(it)), "one is over its part: {got:?}");
+}
+
+#[test]
+fn costly_takers_split_the_capacity_of_a_stall_evenly() {
+    let got = costs_around_a_stall();
     let total: u32 = got.iter().sum();
     assert!((36_000..44_000).contains(&total), "{total} were admitted, of a capacity of 40000");
     assert!(got.iter().all(|it| it.abs_diff(total / 4) < 500), "the first takes got the credit: {got:?}");

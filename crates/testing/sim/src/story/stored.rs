@@ -57,10 +57,24 @@ mod tests {
     use crate::MS;
     use crate::scenario::Profile;
 
-    /// The keys run just before a span ends, and are retried once every disk has begun to let go of that span.
+    const SPAN_BLOCKS: u64 = 1_024;
+
     #[test]
     fn an_old_key_gets_its_outcome_while_the_store_is_down() {
-        const SPAN_BLOCKS: u64 = 1_024;
+        assert_eq!(retry_once_the_disks_begin_after(SPAN_BLOCKS / 2), None);
+    }
+
+    /// Only the store has these keys' fates, so the gateway says `unavailable`.
+    #[test]
+    #[should_panic(expected = "a retry was refused")]
+    fn known_issue_an_older_key_gets_its_outcome_while_the_store_is_down() {
+        let failure = retry_once_the_disks_begin_after(SPAN_BLOCKS - 20);
+        assert!(failure.iter().all(|it| it == "broken: wrongly_throttled"), "it has got worse: {failure:?}");
+        assert!(failure.is_none(), "a retry was refused");
+    }
+
+    /// The keys run just before the first span ends, and are retried with the store down.
+    fn retry_once_the_disks_begin_after(number: u64) -> Option<Failure> {
         let (mut scenario, random) = crate::story::draw(221, Profile::Calm);
         scenario.add_a_store();
         scenario.set_topology(Topology::Metro);
@@ -77,10 +91,9 @@ mod tests {
         story.demand_progress().unwrap();
         story.settle_old_keys().unwrap();
         assert!(tickets.len() > 100 && newest(&story.world) < SPAN_BLOCKS, "the span lacks the keys");
-        let has_let_go = |world: &mut World| {
-            metrics(world, "archive_oldest_block").iter().all(|&oldest| oldest > SPAN_BLOCKS / 2)
-        };
-        story.world.run_until("every disk to let go of the span", 20_000 * MS, has_let_go).unwrap();
+        let has_let_go =
+            |world: &mut World| metrics(world, "archive_oldest_block").iter().all(|&oldest| oldest > number);
+        story.world.run_until("every disk to let go of the span", 60_000 * MS, has_let_go).unwrap();
 
         let (now_us, world) = (story.world.now_us(), &mut story.world);
         tickets.step_by(10).for_each(|ticket| world.clients.send(now_us, ticket));
@@ -91,7 +104,6 @@ mod tests {
             })
             .unwrap();
         story.close_books().unwrap();
-        let outcome = story.judge(None);
-        assert!(outcome.failure.is_none(), "{outcome}");
+        story.judge(None).failure
     }
 }
