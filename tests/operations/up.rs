@@ -75,34 +75,22 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
 }
 
 #[test]
-fn a_folder_from_yesterday_and_a_backup_from_last_week_come_up_trading_once_the_clock_is_confirmed() {
+fn a_folder_from_yesterday_and_a_backup_from_last_week_come_up_trading() {
     let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let dir = dir.path();
-    let trade_on = |day: u64, flag: &str| {
+    let trade_on = |day: u64| {
         let (mut venue, _) =
-            run_up(command(dir, &format!("up --topology local --still{flag}")).envs(ahead(dir, day * DAY_S)));
+            run_up(command(dir, "up --topology local --still").envs(ahead(dir, day * DAY_S)));
         succeed(dir, "place buy 0.1 BTC-PERP --max-slippage-bps 50");
         await_status(dir, all_agree);
         kill(Pid::from_raw(venue.0.id().cast_signed()), Signal::SIGINT).unwrap();
         assert!(venue.0.wait().unwrap().success());
     };
-    trade_on(0, "");
+    trade_on(0);
     succeed(dir, "backup monday");
-    let mut misled = command(dir, "up --topology local --still");
-    let mut misled = Running(
-        misled.envs([OUTLAST_STALLS]).envs(ahead(dir, DAY_S)).stdout(Stdio::piped()).spawn().unwrap(),
-    );
-    let mut lines = BufReader::new(misled.0.stdout.take().unwrap()).lines().map(Result::unwrap);
-    let said = lines.find(|it| it.contains("set-clock") || it.contains("The venue is up")).unwrap();
-    assert!(said.contains("set-clock"), "it has followed the clock unasked");
-    succeed(dir, "operator set-clock");
-    assert!(lines.any(|it| it.contains("The venue is up")));
-    succeed(dir, "place buy 0.1 BTC-PERP --max-slippage-bps 50");
-    await_status(dir, all_agree);
-    kill(Pid::from_raw(misled.0.id().cast_signed()), Signal::SIGINT).unwrap();
-    assert!(misled.0.wait().unwrap().success());
+    trade_on(1);
     succeed(dir, "restore monday");
-    trade_on(7, " --set-clock");
+    trade_on(7);
 }
 
 #[test]

@@ -15,7 +15,6 @@ use tidewater_monitor::Dashboard;
 use tidewater_node::LogQueue;
 use tidewater_types::Action;
 use tidewater_types::action::Operation;
-use tidewater_types::clock::LONGEST_LEAP_MS;
 use tidewater_types::risk::Control;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -42,9 +41,6 @@ pub struct Args {
     /// Keep the demo markets still: no price moves, and nobody requotes or takes
     #[arg(long)]
     still: bool,
-    /// Follow this machine's clock, however long it says that the venue was down. Timers then fire, for good
-    #[arg(long)]
-    set_clock: bool,
     #[command(flatten)]
     machine: super::Machine,
 }
@@ -63,15 +59,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     announce(format_args!("Starting seven replicas in {} (topology: {})", args.dir.display(), args.topology));
     let cluster = LocalCluster::start(&args.dir, &options)?;
     cluster.wait_ready(PATIENCE)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&cluster, &args))?;
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(serve(&cluster, args.still))?;
     drop(cluster);
     announce(format_args!("\nStopped. The next `tidewater up` carries on from {}", args.dir.display()));
     Ok(ExitCode::SUCCESS)
 }
 
-async fn serve(cluster: &LocalCluster, args: &Args) -> Result<()> {
+async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
     let file = cluster.file();
-    follow_this_machines_clock(file, args.set_clock).await.context("cannot set the venue's clock")?;
+    follow_this_machines_clock(file).await.context("cannot set the venue's clock")?;
     let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
     let log_in = async |path: PathBuf| {
         anyhow::Ok(key_files::log_in(&client, keys::read(&path)?, &path, false).await?.1)
@@ -90,7 +89,7 @@ async fn serve(cluster: &LocalCluster, args: &Args) -> Result<()> {
     let end = tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-        () = life::Life::new(oracle, maker).run(args.still) => Ok(()),
+        () = life::Life::new(oracle, maker).run(is_still) => Ok(()),
         error = dashboard.serve() => error,
         error = plain::serve(plain, file) => error,
         error = report_deaths(cluster) => error,
@@ -99,26 +98,12 @@ async fn serve(cluster: &LocalCluster, args: &Args) -> Result<()> {
     end
 }
 
-/// A venue that has been down for long waits for its operator to say that the clock is right.
-async fn follow_this_machines_clock(file: &ClusterFile, is_confirmed: bool) -> Result<()> {
+/// A venue that has been down for long waits for its operator to say that the clock is right. Here there is only one.
+async fn follow_this_machines_clock(file: &ClusterFile) -> Result<()> {
     let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
     let path = file.folder.operator_key();
     let operator = key_files::log_in(&client, keys::read(&path)?, &path, false).await?.1;
-    let lag_ms =
-        || clock::lead_ms(client.now()).map(|lead_ms| -lead_ms).filter(|&it| it > LONGEST_LEAP_MS as i64);
-    if let Some(down_ms) = lag_ms().filter(|_| !is_confirmed) {
-        announce(format_args!(
-            "By this machine's clock it is {:.0}, and the venue was down for {} minutes. Following it fires every timer that \
-             is due, and cannot be undone.\nIf it is right, run `tidewater operator set-clock` in another terminal, or start \
-             again with `tidewater up --set-clock`. If not, put it right.",
-            jiff::Timestamp::now(),
-            down_ms / 60_000
-        ));
-        while lag_ms().is_some() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        clock::await_effect(&operator).await?;
-    } else if clock::lead_ms(client.now()).is_some() {
+    if clock::lead_ms(client.now()).is_some() {
         demo::execute(&operator, [Action::Operate(Operation::Control(Control::SetClock).into())]).await?;
         clock::await_effect(&operator).await?;
     }
