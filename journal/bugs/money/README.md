@@ -79,3 +79,4 @@
 | A stop for the whole position showed a size that it would not trade | [whole-stop-shows-a-remainder](whole-stop-shows-a-remainder.md) |
 | The margin view showed money as withdrawable that was not | [withdrawable-was-not](withdrawable-was-not.md) |
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |
+| A loser's liquidation removed a winner's stop | [liquidation-removed-a-winners-stop](liquidation-removed-a-winners-stop.md) |

@@ -27,7 +27,7 @@ pub struct Taker {
     pub limit: Price,
     pub lots: u64,
     pub self_trade: SelfTrade,
-    /// The orders of those who hold this side are removed, and not filled.
+    /// The orders of those who hold this side are not filled. All but their exits are removed.
     pub staying: Option<Side>,
 }
 
@@ -106,7 +106,10 @@ impl Trading<'_> {
                     .staying
                     .is_some_and(|it| self.accounts.positions()[order.position()].side() == Some(it))
                 {
-                    steps.push(Step::Remove(slot, Removal::Margin));
+                    // A stop that has fired still protects what deleveraging leaves.
+                    if !self.books.is_exit(order) {
+                        steps.push(Step::Remove(slot, Removal::Margin));
+                    }
                 } else {
                     let maker = makers
                         .entry(order.account)

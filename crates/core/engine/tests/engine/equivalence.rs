@@ -238,10 +238,8 @@ fn a_proposal_at_the_end_of_time_has_the_models_records() {
     run(203_119);
 }
 
-/// Where the engine rejects one take as `NotAuthorised`, the model rejects another as `OrderGone`. It is not known which is right.
 #[test]
-#[should_panic(expected = "seed 300625, block 93")]
-fn known_issue_two_rejected_takes_come_in_the_models_order() {
+fn a_take_that_waits_as_its_oracle_is_removed_has_the_models_records() {
     run(300_625);
 }
 

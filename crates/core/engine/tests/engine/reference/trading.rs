@@ -53,6 +53,7 @@ impl Exchange {
         let is_granted =
             grant.is_some_and(|(markets, _)| markets.is_empty() || markets.contains(&order.market));
         ensure(self.owner(order.account)? == sender || is_granted, NotAuthorised)?;
+        self.check_not_removed(sender)?;
         self.check_market(order.market)
     }
 
@@ -62,7 +63,12 @@ impl Exchange {
 
     /// The index of the first order that a taker on `side` would meet.
     pub fn best_against(&self, market: MarketId, side: Side) -> Option<usize> {
+        self.best_among(market, side, |_| true)
+    }
+
+    fn best_among(&self, market: MarketId, side: Side, counts: impl Fn(&Open) -> bool) -> Option<usize> {
         (0..self.open.len())
+            .filter(|&at| counts(&self.open[at]))
             .filter(|&at| self.open[at].order.market == market && self.open[at].order.side != side)
             .min_by_key(|&at| {
                 let Open { name, order } = self.open[at];
@@ -73,7 +79,12 @@ impl Exchange {
     fn next_match(&self, take: &Take) -> Option<usize> {
         let is_within =
             |&at: &usize| direction(take.side) * (take.limit - i128::from(self.open[at].order.price.0)) >= 0;
-        self.best_against(take.market, take.side).filter(is_within)
+        let is_passed_over = |it: &Open| {
+            take.removes_winners
+                && self.exits.contains(&it.name)
+                && self.is_winner(self.holder(it.order.account, take.market), take.market)
+        };
+        self.best_among(take.market, take.side, |it| !is_passed_over(it)).filter(is_within)
     }
 
     pub fn limit_price(&self, order: &Order) -> Result<i128, Rejection> {

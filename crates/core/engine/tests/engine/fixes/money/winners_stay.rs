@@ -67,3 +67,26 @@ fn nor_does_a_loser_below_maintenance_margin_let_one_out() {
         assert_eq!(left > 1_800, has_stop && !waits, "{case}: the loser keeps {left}");
     }
 }
+
+#[test]
+fn a_liquidation_passes_over_a_winners_stop_that_has_fired() {
+    let mut venue = Venue::new();
+    venue.list("B");
+    let [bankrupt, loser, ann, bob, cat] =
+        [15_100, 22_000, 100_000, 100_000, 1_000_000].map(|it| venue.open(it * DOLLAR));
+    venue.seal();
+    venue.trade(A, bankrupt, ann, 1_000);
+    venue.trade(B, cat, bankrupt, 500);
+    venue.trade(A, loser, bob, 1_000);
+    let exit = Order { reduce_only: true, ..order(ann.1, Buy, 1_000, 8_000) };
+    venue.run(ann.0, Stop::new(exit, Trigger::stop(Price(10_010))).into());
+    venue.move_marks(&[(A, 10_010)]);
+    venue.run(cat.0, Action::Place(post_only(cat.1, Buy, 1_000, 7_999)));
+    for b in [10_000, 8_800] {
+        venue.wait(1_000);
+        venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(8_000)), (B, Price(b))]));
+    }
+    venue.seal();
+    assert_eq!([loser, ann].map(|it| venue.lots(it, A)), [0, -1_000]);
+    assert_eq!(venue.account(ann).open_orders, 1, "her stop was removed");
+}
