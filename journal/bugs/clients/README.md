@@ -32,3 +32,4 @@
 | A burst of public reads failed at a healthy venue | [busy-header-threw-an-answer-away](busy-header-threw-an-answer-away.md) |
 | The trading page hid stops, and kept a false list after an outage or a restore | [trading-page-showed-a-false-list](trading-page-showed-a-false-list.md) |
 | After one missed renewal, cancel on disconnect barred orders for minutes | [missed-renewal-barred-orders](missed-renewal-barred-orders.md) |
+| A retry's outcome did not name the unlisted symbol | [retry-lost-an-unlisted-symbol](retry-lost-an-unlisted-symbol.md) |

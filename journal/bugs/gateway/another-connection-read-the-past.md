@@ -10,3 +10,4 @@
 - **Test:** `a_query_reflects_the_outcomes_of_its_holders_other_connections` and the one after it.
 - **A gap in the fix:** An independent test found that a new connection's page could still call a cancelled order open. A page
   now waits for such an anchor to be sealed (`a_new_connections_page_waits_for_the_seal_of_all_from_before_it`).
+- **Left out:** The JSON API's own fetch of the markets does not wait. Each price of an unlisted symbol held its connection up.

@@ -276,6 +276,13 @@ impl Gateway {
         }
     }
 
+    /// Spares a connection's queries the wait for all that ran before it opened, since no client is behind it.
+    pub fn make_internal(&mut self, connection: ConnectionId) {
+        if let Some(session) = self.sessions.get(connection) {
+            session.opened = 0;
+        }
+    }
+
     /// Takes a link's message that the caller found to be signed on these terms.
     pub fn submit_for_link(
         &mut self,

@@ -181,7 +181,8 @@ proptest! {
                         prop_assert!(resolve(&json!(described)).is_err_and(|why| why.contains("names a quote")));
                         return Ok(());
                     }
-                    Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } | Query::LabelledOrders { account, after } => {
+                    Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } | Query::LabelledOrders { account, after }
+                    | Query::FullWorkingOrders { account, after } => {
                         Query::FullOpenOrders { account, after }
                     }
                     Query::Account { account } => Query::FullAccount { account },

@@ -87,6 +87,8 @@ impl Directory {
         let mut session = Session::open(&self.bridge, asker).await.ok()?;
         // A reader that lags would call a new market unknown.
         session.catch_up(listed).await.ok()?;
+        // A client's messages wait behind this fetch.
+        session.make_internal().await.ok()?;
         let Answer::Markets(markets) = session.query(Query::Markets).await.ok()? else { return None };
         // An executor that lags knows fewer markets, never others.
         if markets.len() > self.catalog().specs().len() {

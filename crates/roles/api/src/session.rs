@@ -101,6 +101,10 @@ impl Session {
         self.requests.catch_up(height).await.map_err(|_| unavailable())
     }
 
+    pub async fn make_internal(&self) -> Result<(), Problem> {
+        self.requests.make_internal().await.map_err(|_| unavailable())
+    }
+
     /// `None` means that the request may have been taken, and was not answered.
     pub async fn call(&mut self, request: Request) -> Option<Reply> {
         self.owes_reply = true;

@@ -48,6 +48,8 @@ pub enum Event {
     Request(Request),
     Vouched(PublicKey),
     CatchUp(Height),
+    /// No client is behind this connection, so its queries need not wait for what ran elsewhere before it opened.
+    Internal,
     /// The replies are taken as they come, whatever any client reads. So a large one must not turn queries away.
     KeepsUp,
     /// A `Submit` for a link, with what else its client signed.
@@ -132,6 +134,11 @@ impl Requests {
     /// Makes later queries reflect block `height`, and every block that the gateway has published by now.
     pub async fn catch_up(&self, height: Height) -> Result<(), Stopped> {
         self.push(Event::CatchUp(height)).await
+    }
+
+    /// See [`Event::Internal`].
+    pub async fn make_internal(&self) -> Result<(), Stopped> {
+        self.push(Event::Internal).await
     }
 
     /// See [`Event::KeepsUp`]. The caller must limit its own queries, and subscribe to nothing.

@@ -20,7 +20,7 @@ from ._connection import Connection
 from ._link import Link
 from ._reader import Reader
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, CancelAll, Place, Quote, Replace, TrafficClass, traffic_class
+from .actions import Action, Amend, CancelAll, Place, Prices, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
     Expired,
     Failure,
@@ -31,7 +31,7 @@ from .errors import (
     TidewaterError,
     Unreachable,
 )
-from .outcomes import NeverRan, Outcome, Problem, Ran, TooOld
+from .outcomes import Details, NeverRan, Outcome, PartlyPriced, Problem, Ran, TooOld
 
 _NEVER_SENT = Problem("unavailable", "no gateway could be reached")
 _NO_TURN = Problem("invalid", "the order that it replaces had no fate in time")
@@ -101,6 +101,7 @@ class Tracker:
         encoded = msgspec.Raw(wire.encode(action))
         self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
         self._window = window
+        self._priced = tuple(action.prices) if isinstance(action, Prices) else ()
         self._is_ladder = isinstance(action, Quote)
         old = action.old if isinstance(action, (Replace, Amend)) else None
         self.cancels = cancelled(reader.id, action)
@@ -208,8 +209,16 @@ class Tracker:
         if isinstance(fate, Outcome) and fate.lacks_details():
             # The outcome is known by now, and stands even if the client is closed meanwhile.
             with contextlib.suppress(TidewaterError, asyncio.CancelledError):
-                fate.details = await self._reader.details(self.key)
+                self._explain(fate, await self._reader.details(self.key))
         return fate
+
+    def _explain(self, outcome: Outcome, details: Details) -> None:
+        """Only the message itself names a symbol that is not listed."""
+        outcome.details, symbols = details, dict(enumerate(sorted(self._priced)))
+        for refused in details.refused_prices:
+            refused.market = refused.market or symbols.get(refused.place)
+        if isinstance(outcome.effect, PartlyPriced) and details.refused_prices:
+            outcome.effect.market = details.refused_prices[0].market
 
     async def _settle(self) -> Outcome | Failure:
         backoff = Backoff()

@@ -79,6 +79,8 @@ class RefusedPrice(Plain):
     market: str | None
     reason: str
     message: str
+    place: int = 0
+    """Among the message's symbols, when those are sorted."""
 
 
 class Details(Plain):

@@ -1,6 +1,7 @@
 """Reads that move between gateways."""
 
 import asyncio
+from decimal import Decimal
 from pathlib import Path
 from uuid import UUID
 
@@ -119,3 +120,18 @@ async def test_an_answer_is_kept_while_the_query_that_dates_it_is_called_busy(tm
         peer.is_busy = True
         markets, _ = await asyncio.gather(sender.markets(), answer(peer, NO_MARKETS))
         assert (markets, peer.is_busy) == ({}, False)
+
+
+async def test_a_retrys_details_name_the_symbol_that_is_not_listed(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        oracle, peer = await venue.login_alone()
+        why: Json = {"market": None, "reason": "unknown_market", "message": "no"}
+        effect: Json = {"type": "partly_priced", "refused": 1, "market_id": 65_535, **why}
+        pending = await oracle.submit(tw.actions.Prices({"Z": Decimal(1), "A": Decimal(1)}))
+        await peer.judge(
+            {"type": "outcome", "duplicate": True, "outcome": {"height": HEIGHT, "effect": effect}}
+        )
+        await answer(peer, {"type": "details", "details": {"refused_prices": [{"place": 1, **why}]}})
+        priced = (await pending).effect
+        assert isinstance(priced, tw.outcomes.PartlyPriced)
+        assert priced.market == "Z"

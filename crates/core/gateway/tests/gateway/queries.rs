@@ -331,6 +331,15 @@ fn a_new_connection_is_answered_only_by_a_node_that_has_run_all_from_before_it()
 }
 
 #[test]
+fn a_connection_of_the_gateways_own_is_answered_at_once() {
+    let mut rig = Rig::new();
+    rig.connect(ConnectionId(77), &[ALICE]);
+    rig.gateway.make_internal(ConnectionId(77));
+    rig.send(ConnectionId(77), ask(ALICE, NEWEST));
+    assert_eq!(rig.queried, [(executor(0), NEWEST)]);
+}
+
+#[test]
 fn a_new_connections_page_waits_for_the_seal_of_all_from_before_it() {
     let mut rig = Rig::new();
     rig.sealing = false;
