@@ -29,3 +29,12 @@ all but a few small fixes. These are in-share cancels in bursts. No fix was time
 
 The medians favour the new build only because the host took more from the old. Against 0.4.0's quiet run, p99 is 4 to 9 ms worse. The
 cause was not sought. `retry-storm` and `lagging-worker` exited 0 in three runs each.
+
+The same with 6cb2ff3e, whose gateways also note each holder's outcomes, and whose closing takes check margin twice. All six runs kept
+every promise. Snipers' takes had p99s of 87, 99 and 94 ms, against 90, 80 and 91.
+
+| run | 0.4.0: p50, p99, ms | stolen | 6cb2ff3e: p50, p99, ms | stolen |
+|---|---|---|---|---|
+| 1 | 31.3, 42.5 | 0.5% | 29.9, 38.2 | 0.1% |
+| 2 | 28.9, 36.2 | 0.15% | 34.0, 44.5 | 1.2% |
+| 3 | 28.8, 39.6 | 0.1% | 33.0, 44.8 | 1.6% |
