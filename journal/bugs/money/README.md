@@ -80,3 +80,4 @@
 | The margin view showed money as withdrawable that was not | [withdrawable-was-not](withdrawable-was-not.md) |
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |
 | A loser's liquidation removed a winner's stop | [liquidation-removed-a-winners-stop](liquidation-removed-a-winners-stop.md) |
+| One wrong price after a fall closed winners past a bid | [rebound-skipped-the-book](rebound-skipped-the-book.md) |

@@ -11,6 +11,6 @@ outsider missed.
 that. An account that the price would make sound [waits for it](slip-in-a-jump-liquidates.md) first. The first version closed the position
 against its opposite holders. A second test showed that one wrong price then closed their sound positions, past a bid at the mark.
 
-**Cost.** More pledges in a crash. A position that has lost, and whose rebound is pending, must still close, and skips the book.
+**Cost.** More pledges in a crash. A position that has lost, and whose rebound is pending, [waits for it](rebound-skipped-the-book.md) for up to 2 s, and then skips the book.
 
 **Test.** `fixes::money::pending_gain_is_not_sold` and `money::pending` in the engine's tests.

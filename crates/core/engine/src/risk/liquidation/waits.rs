@@ -42,11 +42,15 @@ impl RiskPass<'_> {
     /// A bankrupt pool that is solvent at the pending prices waits for them to act or be withdrawn. Closing it at marks that lag
     /// would give its winning legs to the book, and deny its other legs' winners what it is about to be able to pay. But it keeps
     /// its markets unsettled, so it does not wait out a slide.
+    ///
+    /// So does one that those prices only help, if a position that has lost is about to gain. That one is kept off the book.
     pub(super) fn awaits_pending_prices(&mut self, pool: Pool) -> bool {
         let positions = self.accounts.positions_in(pool);
         let gain: i128 =
             positions.map(|(_, it)| self.markets[it.market].imminent_gain(it.lots, self.now)).sum();
-        self.worst_standing(pool).equity + gain >= 0
+        let may_rebound = gain > 0
+            && self.accounts.positions_in(pool).any(|(slot, it)| self.may_gain(it) && self.loss_of(slot) > 0);
+        (self.worst_standing(pool).equity + gain >= 0 || may_rebound)
             && (!self.block.has(MoneyFix::BankruptWaitsOnce) || self.waited_ms(pool) < NEXT_PRICE_WAIT_MS)
     }
 

@@ -8,7 +8,7 @@ use tidewater_types::*;
 use super::deficits::{LOTS, fund_pays, place, set_up};
 use super::doubt::dollars;
 use crate::desk::{A, B, Trader};
-use crate::venue::{DOLLAR, Venue, order};
+use crate::venue::{DOLLAR, Venue, order, post_only};
 
 const CALM: MarketId = MarketId(2);
 
@@ -178,4 +178,22 @@ fn one_position_can_be_closed_at_the_mark_whichever_way_a_price_is_pending() {
             assert_eq!(venue.lots(ann, A), left, "at {cents}");
         }
     }
+}
+
+/// Ann is bankrupt below 90 and so at both prices, and a bid stands above that.
+#[test]
+fn one_wrong_price_after_a_fall_closes_no_winner_past_a_bid() {
+    let mut venue = Venue::new();
+    let [ann, winner, maker] = [1_010, 100_000, 100_000].map(|dollars| venue.open(dollars * DOLLAR));
+    venue.seal();
+    venue.trade(A, ann, winner, 100);
+    venue.run(maker.0, Action::Place(post_only(maker.1, Buy, 100, 9_100)));
+    for prices in [&[8_000][..], &[8_000, 8_600], &[8_000]] {
+        venue.wait(if prices.len() == 2 { 1_100 } else { 50 });
+        for &cents in prices {
+            venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(cents))]));
+        }
+        venue.seal();
+    }
+    assert_eq!([ann, winner, maker].map(|it| venue.lots(it, A)), [0, -100, 100]);
 }

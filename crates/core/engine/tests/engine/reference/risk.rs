@@ -421,9 +421,14 @@ impl Exchange {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
-        if self.worst_equity(account)
-            + self.pending_gain(account, |it| it.is_frozen || it.is_silent(self.now))
-            >= 0
+        let gain = self.pending_gain(account, |it| it.is_frozen || it.is_silent(self.now));
+        let rebounds = |id| {
+            let market = self.market(id);
+            let is_ignored =
+                |it: &_| !std::ptr::eq(it, market) || market.is_frozen || market.is_silent(self.now);
+            self.loss(account, id) > 0 && self.pending_gain(account, is_ignored) > 0
+        };
+        if (self.worst_equity(account) + gain >= 0 || gain > 0 && self.market_ids().into_iter().any(rebounds))
             && self.waited(account) < 2_000
         {
             return vec![];
