@@ -45,3 +45,4 @@
 | Shares of about one message a second passed the capacity | [tiny-shares-passed-the-capacity](tiny-shares-passed-the-capacity.md) |
 | An overload's first backlog outlasted its first two seconds | [first-backlog-outlasted-two-seconds](first-backlog-outlasted-two-seconds.md) |
 | A holder whose takes were nearly all cut was told that it was not limited | [cut-takes-were-called-unlimited](cut-takes-were-called-unlimited.md) |
+| A retry of a key that had run was throttled | [refused-twin-freed-a-key](refused-twin-freed-a-key.md) |

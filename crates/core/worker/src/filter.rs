@@ -20,7 +20,10 @@ const CONTENT_BITS: u32 = 24;
 /// The marks: see [`Removed`].
 const OWN: u64 = 1;
 const TURNED_AWAY: u64 = 2;
-const MARKS: u64 = OWN | TURNED_AWAY;
+/// How many further attempts of it batches hold, up to 7.
+const TWIN: u64 = 4;
+const TWINS: u64 = 7 * TWIN;
+const MARKS: u64 = OWN | TURNED_AWAY | TWINS;
 
 /// What was known of a key.
 #[derive(Default)]
@@ -83,7 +86,11 @@ impl DuplicateFilter {
     #[inline]
     pub fn insert(&mut self, key: Key, print: u64, is_own: bool) -> Option<bool> {
         match self.bucket(key)?.entry(name(print), |&held| name(held) == name(print), |&held| name(held)) {
-            Entry::Occupied(held) => (held.get() & !MARKS == print).then_some(held.get() & OWN != 0),
+            Entry::Occupied(held) => {
+                let held = Some(held.into_mut()).filter(|held| **held & !MARKS == print)?;
+                *held += if *held & TWINS == TWINS { 0 } else { TWIN };
+                Some(*held & OWN != 0)
+            }
             Entry::Vacant(place) => {
                 place.insert(print | if is_own { OWN } else { 0 });
                 None
@@ -91,10 +98,18 @@ impl DuplicateFilter {
         }
     }
 
+    /// Takes one attempt out. The key goes with the last, since any other may have run.
     pub fn remove(&mut self, sender: SenderId, key: Key) -> Removed {
         let wanted = name(self.print_of_key(sender, key));
         let Some(bucket) = self.bucket(key) else { return Removed::default() };
-        let held = bucket.find_entry(wanted, |&held| name(held) == wanted).map_or(0, |it| it.remove().0);
+        let held = match bucket.find_entry(wanted, |&held| name(held) == wanted) {
+            Ok(last) if last.get() & TWINS == 0 => last.remove().0,
+            Ok(mut several) => {
+                *several.get_mut() -= TWIN;
+                0
+            }
+            Err(_) => 0,
+        };
         Removed { is_own: held & OWN != 0, has_turned_away: held & TURNED_AWAY != 0 }
     }
 
@@ -111,5 +126,25 @@ impl DuplicateFilter {
     #[cold]
     fn open(&mut self, place: usize) {
         self.buckets[place] = Bucket::with_capacity(self.buckets[place.saturating_sub(1)].len().max(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_free_again_only_once_each_of_its_attempts_is_refused() {
+        let (mut filter, sender, key) = (DuplicateFilter::new(1), SenderId(2), Key::new(50_000, 1));
+        filter.advance(50_000);
+        let print = filter.print_of_key(sender, key);
+        for attempts in 1..=7 {
+            (0..attempts).for_each(|_| _ = filter.insert(key, print, false));
+            for left in (0..attempts).rev() {
+                assert!(filter.turns_away(key, print), "with {} of {attempts} left", left + 1);
+                assert_eq!(filter.remove(sender, key).has_turned_away, left == 0);
+            }
+            assert!(!filter.turns_away(key, print));
+        }
     }
 }
