@@ -33,3 +33,5 @@
 | The trading page hid stops, and kept a false list after an outage or a restore | [trading-page-showed-a-false-list](trading-page-showed-a-false-list.md) |
 | After one missed renewal, cancel on disconnect barred orders for minutes | [missed-renewal-barred-orders](missed-renewal-barred-orders.md) |
 | A retry's outcome did not name the unlisted symbol | [retry-lost-an-unlisted-symbol](retry-lost-an-unlisted-symbol.md) |
+| A retry got its outcome without the mark `duplicate` | [retry-was-not-called-a-duplicate](retry-was-not-called-a-duplicate.md) |
+| Another gateway told a new connection that a listed market did not exist | [new-market-unknown-at-another-gateway](new-market-unknown-at-another-gateway.md) |

@@ -13,6 +13,7 @@
 //!
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
+mod answered;
 mod checks;
 mod early;
 mod hedging;
@@ -57,6 +58,7 @@ pub struct Copies {
     lookups_at_us: Micros,
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
+    answered: answered::Answered,
     retries: Retries,
     pub full_disks: FullDisks,
     early: early::Early,
@@ -90,6 +92,7 @@ const UNCONFIRMED: &str = "the venue takes only cancels and exits, since it was 
 impl Copies {
     pub fn new(shards: u8, pending: Pending, first_serial: u32) -> Self {
         Self {
+            answered: answered::Answered::new(pending.hasher.clone()),
             pending,
             queues: (0..shards).map(|shard| Dispatch::new(shard, first_serial)).collect(),
             checks: VecDeque::new(),
@@ -149,6 +152,7 @@ impl Copies {
             hedges: Hedges::default(),
             timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
             is_typical,
+            follows_outcome: self.answered.has(entry.sender, entry.key),
             entry,
             signatory: Signatory { generation, link: link.unwrap_or_default() }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
@@ -294,10 +298,13 @@ impl Copies {
                 Fate::Ran { outcome, .. } => {
                     // A block that was published before the copy came cannot have run it.
                     let duplicate = outcome.height <= copy.arrived
+                        || copy.follows_outcome
+                        || !copy.may_run()
                         || copy.duplicate && !copy.hedges.is_in_doubt()
                         || share_used;
-                    // If an earlier copy was a retry, only a notice can show that a later one overtook it.
-                    share_used |= !duplicate || !from.of_own_copy;
+                    // A later copy can overtake only an earlier one that is in no batch, and only a notice shows that.
+                    share_used |= copy.may_run() || !from.of_own_copy;
+                    self.answered.note(sender, key, outcome.height, cx.venue.published());
                     Verdict::Outcome { outcome, duplicate }
                 }
                 Fate::NeverRan => Verdict::Expired,

@@ -78,6 +78,8 @@ pub struct Copy {
     pub retry: Option<Retry>,
     /// Its fate rides on another copy, which may have gone through another gateway.
     pub duplicate: bool,
+    /// This gateway had given its key's outcome when it came.
+    pub follows_outcome: bool,
     /// It skips the worker's duplicate filter, which may know its key from a batch that is stuck.
     pub insist: bool,
     /// Those that its client has been given.
@@ -113,7 +115,7 @@ pub struct Pending {
     len: usize,
     /// By the hash of a key: the first slot of a chain. Their number is a power of two.
     chains: Vec<u32>,
-    hasher: FixedState,
+    pub hasher: FixedState,
     serial: u64,
 }
 

@@ -86,6 +86,7 @@ pub async fn upgrade(
             height: Height(0),
             notes: HashMap::new(),
             fetch: None,
+            knows_earlier_listings: false,
         };
         let serving = async {
             let Err(reason) = link.translate(replies).await;
@@ -112,6 +113,7 @@ struct Link {
     notes: HashMap<u32, (Vec<Detail>, Vec<String>)>,
     /// When this connection began and ceased to wait for the list of markets, if it just has.
     fetch: Option<(Instant, Instant)>,
+    knows_earlier_listings: bool,
 }
 
 /// The error is why the connection must end.
@@ -216,7 +218,9 @@ impl Link {
         let resolved = self
             .api
             .directory
-            .translate_since(Some(since), self.asker, |catalog| request.resolve(catalog))
+            .translate_since(Some(since), &mut self.knows_earlier_listings, self.asker, |catalog| {
+                request.resolve(catalog)
+            })
             .await;
         if resolved.is_err() && now.elapsed() > FRESH_FOR {
             self.fetch = Some((now, Instant::now()));

@@ -165,6 +165,28 @@ fn a_retry_that_passes_a_workers_filter_is_still_marked_a_duplicate() {
 }
 
 #[test]
+fn so_is_one_behind_a_copy_that_the_engine_passed_over() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    let serial = rig.submission().1.serial;
+    rig.submit(2, &entry);
+    let message = block::OrderRef { sender: ALICE, key: entry.key };
+    rig.hear(executor(0), ToGateway::Duplicates(vec![(message, serial)]));
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, outcome(true))]);
+}
+
+#[test]
+fn so_is_one_that_a_slower_executors_notice_answers() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    rig.notify(&entry, ran(&entry));
+    rig.submit(2, &entry);
+    rig.notify_from([executor(1)], &entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false)), (2, outcome(true))]);
+}
+
+#[test]
 fn so_is_one_whose_outcome_was_published_before_it_came() {
     let mut rig = Rig::new();
     let outcome = Outcome { height: rig.height(), effect: Effect::Done };

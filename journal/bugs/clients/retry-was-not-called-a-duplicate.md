@@ -1,0 +1,10 @@
+# A retry got its outcome without the mark `duplicate`
+
+- **Who found it:** An independent check of clients' records, by a model that had not written the venue.
+- **How it showed:** A client sent each key again as soon as it had the outcome. In 16 of 2,400 pairs the marks were wrong.
+- **Cause:** A gateway hears of a cancel from two executors. The slower one's notice answered the retry, as if that had run.
+  Heights could not show otherwise, since the block was not published yet. A copy behind one that the engine had passed over was
+  unmarked too.
+- **Fix:** The gateway remembers the keys that it has answered until their block is published, which costs a look-up and an entry
+  for each copy. And a copy that no batch can hold is always a duplicate. Then all 2,400 were right.
+- **Test:** `so_is_one_that_a_slower_executors_notice_answers` and `so_is_one_behind_a_copy_that_the_engine_passed_over`.
