@@ -76,7 +76,7 @@ impl Marks {
         Ok(self.get(STORED_PREFIX)?.and_then(|index| index.parse().ok()).unwrap_or(0))
     }
 
-    /// It is not synced, since an earlier index is as true.
+    /// It is not synced, since an earlier index is as true. Whoever lowers it must sync.
     pub(crate) fn set_stored(&self, index: u64) -> Result<()> {
         self.set(STORED_PREFIX, &index.to_string())
     }

@@ -83,7 +83,7 @@ pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: E
     for &node in &nodes {
         let marks = Marks::of(&cluster.folder, node);
         marks.set_lineage(lineage).and_then(|()| marks.set_stored(0))?;
-        marks.change_survivors(marks.survivors()?, Replicas::NONE)?;
+        marks.change_survivors(marks.survivors()?, Replicas::NONE).and_then(|()| marks.sync())?;
     }
     let mut discarded = Vec::new();
     for data in &folders {
@@ -116,7 +116,8 @@ fn hand_over(cluster: &ClusterFile, node: NodeId) -> io::Result<()> {
         let inside = crate::data::names(folder)?.into_iter().map(|name| folder.join(name));
         for path in inside.chain(folder.ancestors().take(2).map(Path::to_owned)) {
             if fs::symlink_metadata(&path)?.uid() == 0 && owner.uid() != 0 && is_root {
-                lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+                lchown(&path, Some(owner.uid()), Some(owner.gid()))?;
+                fs::File::open(path)?.sync_all()?;
             }
         }
     }
