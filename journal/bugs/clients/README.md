@@ -35,3 +35,5 @@
 | A retry's outcome did not name the unlisted symbol | [retry-lost-an-unlisted-symbol](retry-lost-an-unlisted-symbol.md) |
 | A retry got its outcome without the mark `duplicate` | [retry-was-not-called-a-duplicate](retry-was-not-called-a-duplicate.md) |
 | Another gateway told a new connection that a listed market did not exist | [new-market-unknown-at-another-gateway](new-market-unknown-at-another-gateway.md) |
+| A new connection to Hyperliquid's API read from before a confirmed trade | [link-read-from-before-its-connection](link-read-from-before-its-connection.md) |
+| A book's snapshot was older than the ticker just before it | [book-older-than-a-ticker](book-older-than-a-ticker.md) |

@@ -103,9 +103,7 @@ impl Gateway {
         let challenge = draw(&mut self.random);
         self.sessions.open(now.mono_us, connection, challenge, self.certificates.clone());
         let (time, height) = (self.time(now), self.venue.published());
-        if let Some(session) = self.sessions.get(connection) {
-            session.opened = time;
-        }
+        self.join(now, connection);
         let hello = Reply::Hello { version: PROTOCOL_VERSION, gateway: self.id, challenge, time, height };
         self.sessions.reply(connection, hello);
     }
@@ -273,6 +271,14 @@ impl Gateway {
     pub fn catch_up(&mut self, connection: ConnectionId, height: Height) {
         if let Some(session) = self.sessions.get(connection) {
             session.seen = session.seen.and_block(height.max(self.venue.published()));
+        }
+    }
+
+    /// A new client is behind this connection. So its later queries reflect all that has run anywhere.
+    pub fn join(&mut self, now: Now, connection: ConnectionId) {
+        let time = self.time(now);
+        if let Some(session) = self.sessions.get(connection) {
+            session.opened = time;
         }
     }
 

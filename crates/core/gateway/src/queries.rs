@@ -7,7 +7,7 @@ use tidewater_types::admin::AdminAnswer;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
-use tidewater_types::query::market::MarketAnswer;
+use tidewater_types::query::market::{MarketAnswer, MarketQuery};
 use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -138,6 +138,9 @@ pub fn reads_sealed_blocks(query: &Query) -> bool {
 fn reads_the_past(query: &Query) -> bool {
     match query {
         Query::Past(PastQuery::Certificate { .. } | PastQuery::Certificates { .. }) => false,
+        Query::Market(
+            MarketQuery::Tickers { .. } | MarketQuery::FullTickers { .. } | MarketQuery::Depth { .. },
+        ) => false,
         query => matches!(query, Query::Fills { .. } | Query::Market(_) | Query::Past(_)),
     }
 }

@@ -50,6 +50,8 @@ pub enum Event {
     CatchUp(Height),
     /// No client is behind this connection, so its queries need not wait for what ran elsewhere before it opened.
     Internal,
+    /// Another client shares this connection from now on, so later queries must reflect what has run elsewhere.
+    Joined,
     /// The replies are taken as they come, whatever any client reads. So a large one must not turn queries away.
     KeepsUp,
     /// A `Submit` for a link, with what else its client signed.
@@ -139,6 +141,11 @@ impl Requests {
     /// See [`Event::Internal`].
     pub async fn make_internal(&self) -> Result<(), Stopped> {
         self.push(Event::Internal).await
+    }
+
+    /// See [`Event::Joined`].
+    pub async fn join(&self) -> Result<(), Stopped> {
+        self.push(Event::Joined).await
     }
 
     /// See [`Event::KeepsUp`]. The caller must limit its own queries, and subscribe to nothing.

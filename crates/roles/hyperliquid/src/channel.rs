@@ -341,6 +341,11 @@ impl Channel {
         self.requests.catch_up(height).await.map_err(|_| Failure::unavailable())
     }
 
+    /// Makes later queries reflect all that has run, through any gateway.
+    pub async fn join(&self) -> Result<()> {
+        self.requests.join().await.map_err(|_| Failure::unavailable())
+    }
+
     /// Makes later queries reflect all that ran until this time.
     pub async fn catch_up_to_time(&self, time: UnixMillis) -> Result<()> {
         self.wait_for_block(|header| header.time >= time).await?;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Request};
@@ -70,9 +70,20 @@ pub struct Connection {
     pub is_proven: AtomicBool,
     /// Its own way to the gateway while it has no token, so that it meets the public's limits by itself.
     public: Mutex<Option<Arc<Channel>>>,
+    /// That of its last request with a token.
+    link: Mutex<Weak<Link>>,
 }
 
 impl Connection {
+    /// A link may be older than this connection, whose reads must reflect all that ran before it opened.
+    pub async fn join(&self, link: &Arc<Link>) -> Result<()> {
+        if lock(&self.link).as_ptr() != Arc::as_ptr(link) {
+            link.channel.join().await?;
+            *lock(&self.link) = Arc::downgrade(link);
+        }
+        Ok(())
+    }
+
     pub fn is_proven(&self) -> bool {
         self.is_proven.load(Ordering::Relaxed)
     }
@@ -122,6 +133,7 @@ impl Caller {
         })?;
         let link = self.service.link(token, self.address).await?;
         self.place.keep(link.channel.identity.holder);
+        self.connection().join(&link).await?;
         Ok(link)
     }
 

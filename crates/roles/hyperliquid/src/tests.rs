@@ -102,6 +102,10 @@ fn scripted(
                         least.fetch_max(height.0, Relaxed);
                         return;
                     }
+                    Event::Joined => {
+                        least.fetch_max(height.0, Relaxed);
+                        return;
+                    }
                     _ => return,
                 };
                 _ = connections[&connection].try_send(said);

@@ -127,6 +127,8 @@ impl Feeds {
         self.places.insert(interest.identity(), id);
         self.by_connection.insert((interest.connection, interest.id), id);
         let seen = cx.sessions.get(interest.connection).map_or(Height(0), |it| it.seen.newest);
+        // Tickers show the best prices of the block that was open.
+        let seen = seen.max(Height(self.supply.tickers().height.0 + 1));
         let mut subscription = Subscription::new(interest, cx.venue.published(), seen);
         self.supply.follow(subscription.interest.topic);
         self.following_accounts +=

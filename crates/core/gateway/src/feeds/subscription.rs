@@ -61,7 +61,7 @@ pub enum Step {
 }
 
 impl Subscription {
-    /// `seen` is the newest block of which its connection has had an outcome.
+    /// `seen` is the newest block of which its connection may have been shown a part.
     pub fn new(interest: Interest, published: Height, seen: Height) -> Self {
         let now = match interest.topic {
             Topic::Book(_) | Topic::Depth(_) => published.max(seen),

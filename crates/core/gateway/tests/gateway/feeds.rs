@@ -201,6 +201,31 @@ fn a_book_starts_with_a_snapshot_and_then_has_only_its_own_levels() {
 }
 
 #[test]
+fn a_books_snapshot_has_the_block_that_was_open_for_a_ticker() {
+    let query = query::Query::Market(query::market::MarketQuery::FullTickers { market: None });
+    let feed = Request::Subscribe { id: 2, asker: ALICE, topic: Topic::FullTickers(None), from: None };
+    for tickers in [Request::Query { id: 2, asker: ALICE, query }, feed] {
+        let mut rig = Rig::new();
+        rig.send(CLIENT, Request::Subscribe { id: 3, asker: ALICE, topic: Topic::Book(MARKET), from: None });
+        rig.run_ms(30);
+        rig.sealing = false;
+        rig.send(CLIENT, tickers);
+        rig.run_ms(10);
+        rig.replies.clear();
+        subscribe(&mut rig, Topic::Book(MARKET), None);
+        rig.run_ms(10);
+        assert_eq!(rig.take_replies(), []);
+        rig.sealing = true;
+        rig.run_ms(30);
+        assert!(
+            rig.take_replies()
+                .iter()
+                .any(|it| matches!(it, Reply::Feed { update: Update::BookSnapshot(_), .. }))
+        );
+    }
+}
+
+#[test]
 fn trades_resume_from_a_cursor_and_carry_on_across_a_change_of_executor() {
     let mut rig = Rig::new();
     trade(&mut rig, 1..3);

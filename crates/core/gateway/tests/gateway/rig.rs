@@ -563,6 +563,11 @@ impl Rig {
                 let page = Page { rows: Vec::new(), more: false, incomplete: self.forgetful.contains(&node) };
                 Answer::Past(PastAnswer::Fills(page))
             }
+            Query::Market(_) => Answer::Market(query::market::MarketAnswer::FullTickers {
+                height,
+                time: 0,
+                tickers: Vec::new(),
+            }),
             Query::Fate { key } => Answer::Fate(self.fate(node, asker, key)),
             Query::Header { height: wanted } => Answer::Header(block(wanted.unwrap_or(height))?.header),
             Query::Block { height } => Answer::Block(block(height)?),

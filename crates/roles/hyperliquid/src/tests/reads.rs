@@ -45,6 +45,19 @@ async fn the_first_requests_of_a_link_share_one_channel() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_new_connection_brings_an_old_link_up_to_date_once() {
+    let least = Arc::new(AtomicU64::new(0));
+    let link = account(catching_up(Arc::new(START.into()), least.clone(), idly)).await.link;
+    for connection in [(); 2].map(|()| crate::http::Connection::default()) {
+        for expected in [1, 0] {
+            connection.join(&link).await.unwrap();
+            link.channel.read_clock().await.unwrap();
+            assert_eq!(least.swap(0, Relaxed), expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_link_has_fewer_queries_under_way_than_its_holder_may() {
     let asked = Arc::new(AtomicU64::new(0));
     let count = asked.clone();

@@ -101,6 +101,7 @@ impl Bridged {
             Event::Request(request) => gateway.handle_request(now, connection_id(id), request),
             Event::Vouched(public_key) => gateway.vouch(now, connection_id(id), public_key),
             Event::Internal => gateway.make_internal(connection_id(id)),
+            Event::Joined => gateway.join(now, connection_id(id)),
             Event::CatchUp(height) => gateway.catch_up(connection_id(id), height),
             Event::KeepsUp => self.open.get_mut(&id).into_iter().for_each(|it| it.keeps_up = true),
             Event::SubmittedForLink { id: copy, entry, link } => {
