@@ -279,7 +279,7 @@ impl From<block::Removal> for Removal {
 
 impl Block {
     pub fn describe(block: &block::Block, catalog: &Catalog) -> Result<Self> {
-        let records = each(block.records(), |record| {
+        let records = each(block.known_records(), |record| {
             Record::describe(&record.map_err(|_| Invalid::Shape("the block's body is damaged"))?, catalog)
         })?;
         Ok(Self { header: (&block.header).into(), records })

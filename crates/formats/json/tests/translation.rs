@@ -284,3 +284,13 @@ fn a_request_that_takes_no_fields_refuses_any() {
         assert!(error.to_string().contains("unknown field"), "{error}");
     }
 }
+
+#[test]
+fn a_block_with_a_record_of_a_later_release_is_not_called_damaged() {
+    let describe = |body: &[u8]| {
+        let block = tidewater_types::block::Block { header: Default::default(), body: body.to_vec().into() };
+        tidewater_json::Block::describe(&block, &Default::default()).map(|block| block.records.len())
+    };
+    assert_eq!(describe(&[200, 1, 0, 0, 0, 7]).ok(), Some(0));
+    assert!(describe(&[200, 2, 0, 0, 0, 7]).is_err());
+}

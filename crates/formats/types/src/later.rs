@@ -93,11 +93,15 @@ fn take_record(bytes: &mut &[u8]) -> io::Result<Option<Record>> {
 impl Block {
     /// The records that this release knows. The body stays as it came, so its hash can still be checked.
     pub fn known_records(&self) -> impl Iterator<Item = io::Result<Record>> {
+        self.records_if_known().filter_map(Result::transpose)
+    }
+
+    /// Likewise, with `None` in the place of each other record.
+    pub fn records_if_known(&self) -> impl Iterator<Item = io::Result<Option<Record>>> {
         let mut bytes = &self.body[..];
-        let records = std::iter::from_fn(move || {
+        std::iter::from_fn(move || {
             (!bytes.is_empty()).then(|| take_record(&mut bytes).inspect_err(|_| bytes = &[]))
-        });
-        records.filter_map(Result::transpose)
+        })
     }
 }
 

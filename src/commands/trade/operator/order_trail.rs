@@ -55,7 +55,7 @@ async fn mass_quote(session: &Session, order: Key, cancel: &Ran) -> Result<Optio
             let page = session.sender.order_history(account, span).await?;
             if let Some(row) = page.rows.iter().find(|row| row.item.name.key == order) {
                 let block = session.sender.block(row.cursor.height).await?;
-                return Ok(block.records().find_map(|record| match record.ok()? {
+                return Ok(block.known_records().find_map(|record| match record.ok()? {
                     Record::Ran { entry, effect, .. } if slot.key(entry.key) == order => {
                         Some(Ran { entry, effect, header: block.header })
                     }
@@ -78,7 +78,7 @@ async fn accounts_of(session: &Session, order: Key, cancel: &Ran) -> Result<Vec<
     let heights = recent.iter().rev().map(|row| row.cursor.height).filter(|&height| height <= last);
     let mut blocks = Box::pin(past::blocks(session, heights));
     while let Some(block) = blocks.try_next().await? {
-        for record in block.iter().flat_map(Block::records) {
+        for record in block.iter().flat_map(Block::known_records) {
             let account = match record? {
                 Record::Ran { entry, account, .. } if entry == cancel.entry => account,
                 Record::Fill(fill) if fill.maker.order.is_some_and(|it| it.key == order) => {
@@ -125,7 +125,7 @@ pub async fn takes(session: &Session, order: Key, placed: &Ran, last: Height) ->
         let since = page.rows.iter().take_while(|row| row.cursor.height >= placed.header.height);
         for row in since.clone().filter(|row| row.item.is_maker && row.item.order == Some(name)) {
             let block = session.sender.block(row.cursor.height).await?;
-            match block.records().nth(row.cursor.place as usize).transpose()? {
+            match block.records_if_known().nth(row.cursor.place as usize).transpose()?.flatten() {
                 Some(Record::Fill(fill)) if let Some(taker) = fill.taker.order => takes.orders.push(taker),
                 _ => takes.liquidations.push(row.cursor.height),
             }

@@ -95,7 +95,7 @@ pub(super) struct Ran {
 
 fn runs_in(block: &Block, key: Key) -> Result<Vec<Ran>> {
     let mut found = Vec::new();
-    for record in block.records() {
+    for record in block.known_records() {
         if let Record::Ran { entry, effect, .. } = record?
             && entry.key == key
         {

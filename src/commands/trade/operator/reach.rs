@@ -135,7 +135,7 @@ async fn may_have_label(
     let Some(wanted) = wanted else { return Ok(true) };
     let Ok(placed) = order_trail::placing(session, name, cancel).await? else { return Ok(true) };
     let block = session.sender.block(placed.header.height).await?;
-    Ok(block.records().any(
+    Ok(block.known_records().any(
         |it| matches!(it, Ok(Record::Labelled { order, label, .. }) if (order, label) == (name, wanted)),
     ))
 }
