@@ -46,3 +46,4 @@
 | An overload's first backlog outlasted its first two seconds | [first-backlog-outlasted-two-seconds](first-backlog-outlasted-two-seconds.md) |
 | A holder whose takes were nearly all cut was told that it was not limited | [cut-takes-were-called-unlimited](cut-takes-were-called-unlimited.md) |
 | A retry of a key that had run was throttled | [refused-twin-freed-a-key](refused-twin-freed-a-key.md) |
+| A lower capacity gave the executors more work | [payment-read-every-debtor](payment-read-every-debtor.md) |

@@ -7,9 +7,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::census::{Census, Period};
 use crate::counts::Counts;
+use crate::debtors::{Debt, Debtors};
 use crate::history::{History, MEMORY_MS};
 use crate::keys::{KeyRow, Part, Rivals, overdraft};
-use crate::payment::{ALLOWANCE_MS, Debt, MOST_SPARE_MS, idle_figures, most_owed};
+use crate::payment::{ALLOWANCE_MS, MOST_SPARE_MS, idle_figures, most_owed};
 use crate::table::{Id, Place, Table};
 use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, is_exempt, price, quiet, tiny};
 
@@ -38,6 +39,8 @@ pub struct Row {
     pub seen: Period,
     pub counts: Counts,
     rivals: Rivals,
+    #[borsh(skip)]
+    pub is_parked: bool,
 }
 
 impl Row {
@@ -99,9 +102,9 @@ pub struct Ledger {
     pub venue: Venue,
     pub holders: Table<Row>,
     pub keys: Table<KeyRow>,
-    /// By class: just the rows whose debt is above 0.
+    /// By class.
     #[borsh(skip)]
-    pub debtors: [Vec<Place>; 4],
+    pub debtors: [Debtors; 4],
     #[borsh(skip)]
     pub scratch: Vec<Debt>,
 }
@@ -211,7 +214,7 @@ impl Ledger {
     fn list_debtors(&mut self) {
         for (id, place, row) in self.holders.iter() {
             if row.debt(&self.venue.figures[id.class()]) > 0 {
-                self.debtors[id.class()].push(place);
+                self.debtors[id.class()].listed.push(place);
             }
         }
     }
@@ -302,7 +305,7 @@ impl Ledger {
     /// Finds the copy's rows, and notes that its holder and its key have been seen.
     #[inline(always)]
     fn look_up(&mut self, offer: &Offer) -> Standing {
-        let Self { venue, holders, keys, .. } = self;
+        let Self { venue, holders, keys, debtors, .. } = self;
         let (figures, now) = (&venue.figures[offer.class as usize], Period::at(venue.now_ms));
         let id = Id::new(offer.holder.0, offer.class);
         let note = holders.note(id);
@@ -320,9 +323,13 @@ impl Ledger {
                 seen,
                 counts,
                 rivals,
+                is_parked: false,
             }
         });
         let row = &mut holders[place];
+        if row.is_parked {
+            debtors[offer.class as usize].unpark(place, row, figures);
+        }
         if row.weight != offer.weight {
             let owed = row.debt(figures).max(0) as u64 * u64::from(row.weight);
             row.due = figures.paid.wrapping_add(owed.div_ceil(offer.weight.into()) as Amount);
@@ -400,7 +407,7 @@ impl Ledger {
         venue.drawn[class] += drawn * Amount::from(offer.weight);
         venue.excess -= drawn * Amount::from(offer.weight);
         if debt == 0 && price > drawn {
-            self.debtors[class].push(place);
+            self.debtors[class].listed.push(place);
         }
         let goes_ahead = part.is_some_and(|part| part.steps > 0) && row.large_until_ms > venue.now_ms;
         let (own_ms, left_ms) = (

@@ -19,6 +19,7 @@
 
 mod census;
 mod counts;
+mod debtors;
 mod fixes;
 mod history;
 mod keys;

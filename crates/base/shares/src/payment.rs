@@ -1,13 +1,13 @@
 //! Pays the capacity towards the debts, bounds them, and works out the figures.
 //!
-//! A payment reads each debtor. It waits until it is worth a quarter of a message to each, so its work is in proportion to
-//! what the venue admits, however many holders there are.
+//! A payment waits until it is worth a quarter of a message to each debtor, or else for 50 ms, and then most of them are
+//! [parked](crate::debtors). So its work is in proportion to what the venue is sent, however many holders there are.
 
 use tidewater_types::Class;
-use tidewater_types::cache::prefetch;
 use tidewater_types::fixes::AdmissionFix;
 
 use crate::census::Period;
+use crate::debtors::{Debtors, fill};
 use crate::history::MEMORY_MS;
 use crate::keys::OWNERS_STEPS;
 use crate::ledger::Ledger;
@@ -34,11 +34,8 @@ const CHEAP_EXCESS_MS: i64 = 200;
 const MOST_EXCESS_MS: i64 = 1_200;
 /// A row that has not been seen for so many periods has nothing left that a verdict could read.
 const IDLE_PERIODS: u64 = 4;
-/// So many rows are loaded before any is read, so that their cache misses overlap.
-const DEBTORS_TOGETHER: usize = 128;
-
-/// What a holder owes for each unit of its weight, and that weight.
-pub type Debt = (Amount, i64);
+/// A debt of so many marks takes a second or more to pay, and may be parked.
+const PARKED_MARKS: Amount = 8;
 
 /// Takes spend only at seals, so their allowance must last from one to the next.
 fn allowance_ms(terms: &Terms, block_ms: u64, class: Class) -> u64 {
@@ -85,7 +82,7 @@ impl Ledger {
             venue.busy_ms = now_ms;
         }
         let span_ms = (now_ms - venue.history.paid_until_ms()).min(MEMORY_MS);
-        let debtors = self.debtors.iter().map(Vec::len).sum::<usize>() as i64;
+        let debtors = self.debtors.iter().map(Debtors::count).sum::<usize>() as i64;
         if span_ms >= LONGEST_WAIT_MS || per_ms * span_ms as i64 > debtors * UNIT / 4 {
             self.pay(span_ms as i64, fixes);
         }
@@ -128,15 +125,13 @@ impl Ledger {
     fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount, fixes: Fixes) {
         let Self { venue, holders, scratch: debts, .. } = self;
         let (figures, debtors) = (&mut venue.figures[class as usize], &mut self.debtors[class as usize]);
-        debts.clear();
-        for places in debtors.chunks(DEBTORS_TOGETHER) {
-            let rows = places.iter().map(|&place| &holders[place]);
-            rows.clone().for_each(|row| _ = (prefetch(&row.due), prefetch(&row.weight)));
-            debts.extend(rows.map(|row| (row.debt(figures), row.weight.into())));
-        }
         let first = venue.quiet_owed[class as usize].min(supply);
         venue.quiet_owed[class as usize] -= first;
         venue.drawn[class as usize] = (venue.drawn[class as usize].min(venue.arrears) - supply).max(0);
+        figures.budget_per_ms +=
+            (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
+        let most_owed = most_owed(&venue.terms, venue.block_ms, class, figures.budget_per_ms);
+        debtors.read(most_owed.max(supply - first), holders, figures, debts);
         let (each, allowance_ms) =
             (fill(supply - first, debts), allowance_ms(&venue.terms, venue.block_ms, class) as i64);
         if fixes.has(AdmissionFix::ExactWeights) && debts.iter().any(|&(debt, _)| debt > each) {
@@ -144,13 +139,11 @@ impl Ledger {
             let spent: Amount = debts.iter().map(|&(debt, weight)| debt.min(each) * weight).sum();
             venue.quiet_owed[class as usize] -= supply - first - spent;
         }
-        figures.is_limiting = debts.iter().any(|&(debt, _)| debt >= figures.allowance);
-        figures.budget_per_ms +=
-            (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
+        figures.is_limiting = debts.iter().any(|&(debt, weight)| weight > 0 && debt >= figures.allowance);
 
         // The largest debts are cut to the *mark*, at which the class owes the most that it may. Or else a crowd that joins
         // would take the old level, and an old debt would shut its holder out at the new.
-        let mark = fill(most_owed(&venue.terms, venue.block_ms, class, figures.budget_per_ms), debts);
+        let mark = fill(most_owed, debts);
         let lately = venue.history.paid_since(class, venue.now_ms.saturating_sub(allowance_ms as u64))
             + each / span_ms * span_ms.min(allowance_ms);
         figures.allowance = lately.min(fill(figures.budget_per_ms * allowance_ms, debts));
@@ -159,8 +152,10 @@ impl Ledger {
             mark.clamp(figures.allowance + OWNERS_STEPS * (figures.allowance / 10), 2 * figures.allowance);
 
         figures.paid = figures.paid.wrapping_add(each);
-        let (mut debts, mut owed) = (debts.iter(), venue.quiet_owed[class as usize]);
-        debtors.retain(|&place| {
+        let Debtors { listed, parked } = debtors;
+        parked.pay(each);
+        let (mut debts, mut owed) = (debts[1..].iter(), venue.quiet_owed[class as usize] + parked.owed);
+        listed.retain(|&place| {
             let &(mut debt, weight) = debts.next().expect("each debtor has a debt");
             let least_overdraft = || price(2 + OWNERS_STEPS as u32, weight as u32);
             if debt > kept && debt > kept + least_overdraft() {
@@ -171,7 +166,13 @@ impl Ledger {
                 }
             }
             owed += (debt - each).max(0) * weight;
-            debt > each
+            // A larger one may have to be cut.
+            let is_parked =
+                debt - each > mark.saturating_mul(PARKED_MARKS) && debt - each <= least_overdraft();
+            if is_parked {
+                parked.add(place, &mut holders[place], figures);
+            }
+            debt > each && !is_parked
         });
         (figures.owed, venue.owed[class as usize]) = (owed, owed);
     }
@@ -187,22 +188,4 @@ fn left_by_others(percents: [i64; 4], class: Class, mut pot: Amount, owed: [Amou
         claims -= percents[other];
     }
     pot
-}
-
-/// The max-min level at which the debts use up `supply`. If they all fit, it is what the largest could rise to.
-fn fill(supply: Amount, debts: &[Debt]) -> Amount {
-    let mut level = 0;
-    loop {
-        let (mut left, mut above, mut largest) = (supply, 0, 0);
-        for &(debt, weight) in debts {
-            (left, above) =
-                if debt <= level { (left - debt * weight, above) } else { (left, above + weight) };
-            largest = debt.max(largest);
-        }
-        match left.checked_div(above) {
-            None => return largest + left,
-            Some(next) if next <= level => return level,
-            Some(next) => level = next,
-        }
-    }
 }
