@@ -5,18 +5,14 @@
 //! offered fits.
 
 mod late_workers;
+mod standing;
 
 use tidewater_types::Micros;
 
 use self::late_workers::LateWorkers;
+use self::standing::Standing;
 use crate::seconds;
-use crate::window::Pair;
 
-/// Only the least backlog over one or two such spans counts, as in CoDel. A seal or a late wake-up makes a queue that
-/// empties by itself, and says nothing of the load.
-const SPAN_US: Micros = 25_000;
-/// Long seals outlast that. So nor does a queue count that has emptied within two blocks, unless they took longer than this.
-const TWO_BLOCKS_US: Micros = 150_000;
 /// With two paces more, the backlog that a full venue is held to.
 const TARGET_US: Micros = 2_000;
 /// A backlog must last this much longer, and reach this, so that neither a signal nor a stall throttles anybody.
@@ -72,11 +68,9 @@ pub struct Load {
 pub struct CapacityFinder {
     target_s: f64,
     stepped_us: Micros,
-    least_us: Pair<Micros>,
-    span_began_us: Micros,
-    /// The last three seals, and when the backlog was last seen under the target.
-    sealed_us: [Micros; 3],
-    emptied_us: Micros,
+    /// Of the longer of the two backlogs, and of the executors' alone.
+    standing: Standing,
+    executors: Standing,
     /// The backlog's last peak, and the time since.
     peak_s: f64,
     since_peak_s: f64,
@@ -94,13 +88,12 @@ pub struct CapacityFinder {
 impl CapacityFinder {
     /// Carries on from the figure that the last leader `committed`.
     pub fn new(now_us: Micros, pace_us: Micros, committed: Option<u32>) -> Self {
+        let target_us = TARGET_US + 2 * pace_us;
         Self {
-            target_s: seconds(TARGET_US + 2 * pace_us),
+            target_s: seconds(target_us),
             stepped_us: now_us,
-            least_us: Pair::default(),
-            span_began_us: now_us,
-            sealed_us: [now_us; 3],
-            emptied_us: now_us,
+            standing: Standing::new(now_us, target_us),
+            executors: Standing::new(now_us, target_us),
             peak_s: 0.0,
             since_peak_s: 0.0,
             behind_s: 0.0,
@@ -113,19 +106,8 @@ impl CapacityFinder {
     }
 
     pub fn note_seal(&mut self, now_us: Micros) {
-        self.sealed_us = [self.sealed_us[1], self.sealed_us[2], now_us];
-    }
-
-    /// The part of the backlog that does not go by itself.
-    fn standing_s(&mut self, now_us: Micros, backlog_us: Micros) -> f64 {
-        if now_us >= self.span_began_us + SPAN_US {
-            (self.least_us, self.span_began_us) =
-                (Pair { old: self.least_us.young, young: Micros::MAX }, now_us);
-        }
-        self.least_us.young = self.least_us.young.min(backlog_us);
-        self.emptied_us = if seconds(backlog_us) <= self.target_s { now_us } else { self.emptied_us };
-        let has_emptied = now_us - self.emptied_us < TWO_BLOCKS_US.min(self.sealed_us[2] - self.sealed_us[0]);
-        if has_emptied { 0.0 } else { seconds(self.least_us.old.min(self.least_us.young)) }
+        self.standing.note_seal(now_us);
+        self.executors.note_seal(now_us);
     }
 
     /// Whether the backlog is under the line that falls from its peak to nothing in [`PASSING_S`].
@@ -143,10 +125,10 @@ impl CapacityFinder {
         let span_s = seconds((now_us - std::mem::replace(&mut self.stepped_us, now_us)).min(LONGEST_STEP_US));
         let (workers_us, done_per_s) =
             (self.workers.queue_us(span_s, load.workers_us), f64::from(load.done_per_s));
-        let backlog_s = self.standing_s(now_us, load.backlog_us.max(workers_us));
-        let are_executors_full = seconds(load.backlog_us) > ONSET_S;
-        if self.speed_per_s.is_none() || are_executors_full {
-            self.workers.begin(done_per_s);
+        let backlog_s = self.standing.part_s(now_us, load.backlog_us.max(workers_us));
+        let are_executors_full = self.executors.part_s(now_us, load.backlog_us) > ONSET_S;
+        if self.speed_per_s.is_none() {
+            self.workers.follow(span_s, done_per_s);
         }
         let excess_s = (backlog_s - self.target_s).max(0.0);
         (self.behind_s, self.clear_s) =
@@ -179,8 +161,10 @@ impl CapacityFinder {
         let is_overdue = self.behind_s > OVERDUE_S && load.backlog_us > workers_us;
         let part = MOST_PART - excess_s / if is_overdue { OVERDUE_DRAIN_S } else { DRAIN_S };
         let figure_per_s = (speed_per_s * part.max(LEAST_PART)).max(least_per_s);
-        if workers_us == 0 || are_executors_full {
+        if workers_us == 0 {
             self.workers.rest(done_per_s.min(figure_per_s));
+        }
+        if workers_us == 0 || are_executors_full {
             return Some(figure_per_s as u32);
         }
         let (figure_per_s, least_speed_per_s) = self.workers.try_figure(span_s, figure_per_s, load);

@@ -14,8 +14,9 @@ const TRIAL_PART: f64 = 0.5;
 const HALF_S: f64 = 0.4;
 /// They are alike if they differ by no more than this part.
 const ALIKE_PART: f64 = 0.2;
-/// A backlog that stood still may vary up to this multiple. Once it is lower, that is forgotten over this time.
+/// A backlog that stood still may vary up to this multiple.
 const VARIES: f64 = 1.25;
+/// A backlog or a rate that has since been lower is forgotten over this time.
 const FORGET_S: f64 = 2.0;
 /// Beyond this, workers are near to being given up on, and nothing is left untried.
 const MOST_S: f64 = 1.0;
@@ -24,6 +25,7 @@ const MOST_S: f64 = 1.0;
 struct Trial {
     age_s: f64,
     means_s: [f64; 2],
+    mean_done_per_s: f64,
 }
 
 #[derive(Default)]
@@ -41,8 +43,12 @@ impl LateWorkers {
         backlog_us.saturating_sub((self.idle_s * 1e6) as Micros)
     }
 
-    /// No figure has been lowered for their sake.
-    pub fn begin(&mut self, done_per_s: f64) {
+    /// While there is no figure. Little gets done in the stall that brings one on, so the rate before that is remembered.
+    pub fn follow(&mut self, span_s: f64, done_per_s: f64) {
+        self.begin(done_per_s.max(self.carried_per_s * (1.0 - span_s / FORGET_S)));
+    }
+
+    fn begin(&mut self, done_per_s: f64) {
         (self.carried_per_s, self.trial) = (done_per_s, None);
     }
 
@@ -60,11 +66,11 @@ impl LateWorkers {
         }
         let trial = self.trial.get_or_insert_default();
         trial.means_s[usize::from(trial.age_s >= HALF_S)] += backlog_s * span_s / HALF_S;
+        trial.mean_done_per_s += f64::from(load.done_per_s) * span_s / (2.0 * HALF_S);
         trial.age_s += span_s;
-        if let Some(Trial { means_s: [before_s, after_s], .. }) =
+        if let Some(Trial { means_s: [before_s, after_s], mean_done_per_s: done_per_s, .. }) =
             self.trial.take_if(|it| it.age_s >= 2.0 * HALF_S)
         {
-            let done_per_s = f64::from(load.done_per_s);
             let is_below = |low_s: f64, high_s: f64| low_s < (1.0 - ALIKE_PART) * high_s;
             let (is_growing, is_draining) = (is_below(before_s, after_s), is_below(after_s, before_s));
             if is_growing || done_per_s < USED_PART * trial_per_s {

@@ -288,16 +288,25 @@ fn late_workers_that_then_become_full_are_relieved() {
     assert!(mean_us < 350_000 * 4 / 3, "a backlog of {mean_us} us, where it is 350000 at half the load");
 }
 
-/// Each brief backlog of the executors makes the finder forget what the workers carried.
 #[test]
-#[should_panic(expected = "the capacity fell")]
-fn known_issue_late_workers_keep_their_capacity_though_executors_stall_now_and_then() {
-    let (mut finder, mut done_per_s) = (CapacityFinder::new(0, PACE_US, None), 1_000_000);
-    for ms in 0..7_000 {
-        let backlog_us = if ms % 700 < 10 { 120_000 } else { 0 };
-        let load = tidewater_admission::Load { backlog_us, workers_us: 300_000, done_per_s, ..THROTTLING };
-        done_per_s = finder.step(1_000 * ms, load).unwrap_or(u32::MAX).min(1_000_000);
+fn late_workers_keep_their_capacity_though_executors_stall_now_and_then() {
+    for (stall_ms, busy_part) in [(10, 1.0), (80, 0.5)] {
+        let (mut finder, mut done_per_s) = (CapacityFinder::new(0, PACE_US, None), 1_000_000);
+        for ms in 0..7_000 {
+            let backlog_us = if ms % 700 < stall_ms { 120_000 } else { 0 };
+            let workers_us = 300_000;
+            let load =
+                tidewater_admission::Load { backlog_us, workers_us, done_per_s, busy_part, ..THROTTLING };
+            done_per_s = finder.step(1_000 * ms, load).unwrap_or(u32::MAX).min(1_000_000);
+        }
+        assert!(done_per_s >= 900_000, "stalls of {stall_ms} ms took the capacity to {done_per_s}");
     }
-    assert!(done_per_s >= 100_000, "it has got worse: {done_per_s}");
-    assert!(done_per_s >= 300_000, "the capacity fell to {done_per_s}");
+}
+
+#[test]
+fn a_new_leader_does_not_raise_the_figure_of_a_venue_that_is_far_behind() {
+    let load = tidewater_admission::Load { backlog_us: 1_500_000, done_per_s: 20_000, ..THROTTLING };
+    let finder = &mut CapacityFinder::new(0, PACE_US, Some(12_000));
+    let most = (0..200).map(|ms| finder.step(1_000 * ms, load).unwrap()).max().unwrap();
+    assert!(most <= 12_000, "the figure rose to {most}");
 }
