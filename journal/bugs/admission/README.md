@@ -47,3 +47,4 @@
 | A holder whose takes were nearly all cut was told that it was not limited | [cut-takes-were-called-unlimited](cut-takes-were-called-unlimited.md) |
 | A retry of a key that had run was throttled | [refused-twin-freed-a-key](refused-twin-freed-a-key.md) |
 | A lower capacity gave the executors more work | [payment-read-every-debtor](payment-read-every-debtor.md) |
+| The seal that would have ended a flood waited for it | [seal-waited-for-a-flood](seal-waited-for-a-flood.md) |

@@ -28,6 +28,8 @@ use crate::view::View;
 const FULL_US: u32 = 20_000;
 /// The most work that full executors are given at once for a seal's sake. More would stall the blocks.
 const OVERDUE_US: f64 = 60_000.0;
+/// Batches that come faster than the executors run them, over this time, are a flood that has not ended.
+const FLOOD_US: Micros = 40_000;
 
 /// How long the executors need for these batches alone. The pacer's speed is less while their time goes on takes' steps, and
 /// a few cancels would then seem too many to send ahead of those takes.
@@ -86,13 +88,23 @@ impl Overlap {
 
     /// How long the executors would take to run what is held back.
     pub fn held_us(&self, pressure: Pressure) -> Micros {
+        self.held_since_us(0, pressure)
+    }
+
+    /// The same, of what was sent from then on.
+    fn held_since_us(&self, since_us: Micros, pressure: Pressure) -> Micros {
         // Beyond its limit a lane waits for a quorum, which admitting less would not bring.
         let held = self
             .lanes
             .values()
             .flat_map(|lane| lane.waiting.iter().take_while(|(_, it)| it.tip.seq <= lane.limit));
-        let bytes: u64 = held.map(|(_, it)| u64::from(it.bytes)).sum();
-        work_us(bytes, pressure) as Micros
+        let held = held.filter(|(sent_us, _)| *sent_us >= since_us);
+        work_us(held.map(|(_, it)| u64::from(it.bytes)).sum(), pressure) as Micros
+    }
+
+    /// Whether what is held back still grows.
+    pub fn is_flooded(&self, now_us: Micros, pressure: Pressure) -> bool {
+        self.held_since_us(now_us.saturating_sub(FLOOD_US), pressure) > FLOOD_US
     }
 
     pub fn is_overloaded(&self) -> bool {

@@ -156,3 +156,9 @@ fn a_burst_that_has_ended_before_its_backlog_throttles_nobody() {
     let (ceiling_per_s, speed_per_s) = (10_000_000, 2_000_000);
     play(Flood { ceiling_per_s, speed_per_s, span_ms: 200, is_served: true, ..TENFOLD });
 }
+
+/// Nobody is throttled until a seal commits a figure, and until then seals wait for all that was sent.
+#[test]
+fn a_flood_under_the_ceiling_makes_nobody_late() {
+    play(Flood { speed_per_s: 150_000, offered_per_s: 600_000, ..TENFOLD });
+}
