@@ -129,6 +129,18 @@ async fn a_page_lists_and_cancels_orders_and_says_what_went_wrong() {
          document.forms[0].requestSubmit()",
     );
     browser.await_text("#outcome", "Expired: it did not reach the venue in time");
+
+    // The price is between two ticks, and the first refusal is lost.
+    browser.run(
+        "const real = fetch; let isLost = false; document.forms[0].elements.price.value = '49000.123456';
+         window.fetch = async (url, how) => {
+             if (url.pathname !== '/v1/actions' || isLost) return real(url, how);
+             isLost = true;
+             throw new TypeError('Failed to fetch');
+         };
+         document.forms[0].requestSubmit()",
+    );
+    browser.await_text("#outcome", "Not placed: ");
 }
 
 /// The page, once it follows Alice's account.

@@ -37,3 +37,4 @@
 | Another gateway told a new connection that a listed market did not exist | [new-market-unknown-at-another-gateway](new-market-unknown-at-another-gateway.md) |
 | A new connection to Hyperliquid's API read from before a confirmed trade | [link-read-from-before-its-connection](link-read-from-before-its-connection.md) |
 | A book's snapshot was older than the ticker just before it | [book-older-than-a-ticker](book-older-than-a-ticker.md) |
+| The trading page said "may have run" for ever | [page-asked-again-for-ever](page-asked-again-for-ever.md) |
