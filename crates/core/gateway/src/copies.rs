@@ -128,10 +128,12 @@ impl Copies {
         // One that the venue does not take for now is treated alike: it is only looked up, since its key may have run.
         let is_barred = (cx.venue.is_unconfirmed() || self.full_disks.hold)
             && matches!(entry.action.class(), Some(Class::Make | Class::Take))
-            && (cx.venue.is_unconfirmed() || self.lacks_room(connection, &mut entry, cx));
-        let overdue = entry.key.deadline() < cx.venue.committed_time() || is_barred;
+            && (cx.venue.is_unconfirmed() || self.lacks_room(connection, &entry, cx));
+        // For lack of room, a mass quote is cut down to its cancels instead.
+        let is_cut = is_barred && !cx.venue.is_unconfirmed() && entry.action.has_pull();
+        let overdue = entry.key.deadline() < cx.venue.committed_time() || is_barred && !is_cut;
         let (Login { identity: Identity { holder, .. }, generation, .. }, alone, unread_us) =
-            match self.accept(connection, &mut entry, overdue, link.is_some(), cx) {
+            match self.accept(connection, &mut entry, overdue, is_cut, link.is_some(), cx) {
                 Ok(accepted) => accepted,
                 Err(refusal) => return self.refuse(connection, id, refusal, cx),
             };
@@ -171,12 +173,11 @@ impl Copies {
         }
     }
 
-    /// Whether nearly full disks leave no room for an order. A mass quote is cut down to its cancels instead.
+    /// Whether nearly full disks leave no room for an order.
     #[cold]
-    fn lacks_room(&mut self, connection: ConnectionId, entry: &mut Entry, cx: &mut Context) -> bool {
+    fn lacks_room(&mut self, connection: ConnectionId, entry: &Entry, cx: &mut Context) -> bool {
         let login = cx.sessions.get(connection).and_then(|it| it.senders.get(&entry.sender));
         login.is_some_and(|it| self.full_disks.bar(cx.now.mono_us, it.identity.holder))
-            && !entry.action.keep_only_cancels()
     }
 
     /// Refuses a copy as it arrives.
@@ -194,6 +195,7 @@ impl Copies {
         connection: ConnectionId,
         entry: &mut Entry,
         overdue: bool,
+        is_cut: bool,
         is_link: bool,
         cx: &mut Context,
     ) -> Result<(Login, bool, u32), Refusal> {
@@ -213,6 +215,9 @@ impl Copies {
             login.identity,
             if overdue || is_early { clock.max(entry.key.created()) } else { clock },
         )?;
+        if is_cut {
+            entry.action.keep_only_cancels();
+        }
         let waited_us = cx.pauses.unread_us(cx.now.mono_us, clock, entry);
         while let Some(class) = entry.action.class()
             && let Err(throttle) = self.shedder.judge(

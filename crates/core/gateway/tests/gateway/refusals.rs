@@ -137,3 +137,17 @@ fn while_the_disks_are_nearly_full_only_a_few_of_a_holders_orders_go_on() {
     (22..=40).for_each(|id| drop(rig.submit_order(id)));
     assert_eq!(rig.verdicts(), []);
 }
+
+#[test]
+fn while_the_disks_are_nearly_full_further_mass_quotes_go_on_as_pulls() {
+    let rig = &mut Rig::new();
+    rig.hear(executor(0), ToGateway::DisksFull(Height(5), true));
+    let (account, market, bids) = (AccountId(0), MarketId(0), vec![(Price(9), Size(1))]);
+    let ladder = orders::Ladder { account, market, bids, asks: Vec::new(), cancels_only: false };
+    for id in 1..=8 {
+        let entry = Entry { action: Action::Quote(ladder.clone().into()), ..rig.cancel() };
+        rig.submit(id, &entry);
+        assert_eq!(rig.verdicts(), []);
+        assert_eq!(rig.submission().1.entry.action.has_pull(), id <= 5);
+    }
+}
