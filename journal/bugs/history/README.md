@@ -98,3 +98,4 @@
 | The backup that 0.2.0 had restored did not bring back the blocks before a hole at its fork | [restored-backup-proved-nothing](restored-backup-proved-nothing.md) |
 | The last 0.1 s before a crash escape the check of replayed hashes | [last-hashes-escaped-the-check](last-hashes-escaped-the-check.md) |
 | `restore` exited before its marks were on the disk | [restore-left-marks-unsynced](restore-left-marks-unsynced.md) |
+| After a store was moved, pages lacked old rows and called themselves whole | [copied-summary-hid-rows](copied-summary-hid-rows.md) |

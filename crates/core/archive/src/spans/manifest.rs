@@ -131,6 +131,11 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// A name gives only the end. So a copy from another store may have replaced a manifest by one that begins elsewhere.
+    pub fn check_is_of(&self, branch: Span) -> io::Result<()> {
+        if self.span.numbers() == branch.numbers() { Ok(()) } else { Err(invalid("it begins elsewhere")) }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut file = codec::encode(&(MAGIC, self));
         file.extend(crc32fast::hash(&file).to_le_bytes());

@@ -62,6 +62,7 @@ struct State {
     /// Each with the end of the span that names it.
     wanted: BTreeMap<Extent, Mark>,
     damaged: Option<Mark>,
+    misfit: Option<Span>,
     /// The cache's, when it began.
     renewals: u64,
     waits: u32,
@@ -102,6 +103,11 @@ impl Reading {
     /// The end of a span of which a file was found to be damaged or gone.
     pub fn damaged(&self) -> Option<Mark> {
         self.state().damaged
+    }
+
+    /// A branch whose manifest was found to begin elsewhere.
+    pub fn misfit(&self) -> Option<Span> {
+        self.state().misfit
     }
 
     /// Gets what the last run lacked, and returns the number of requests. It blocks.
@@ -183,11 +189,11 @@ impl Reading {
         })
     }
 
-    /// A copy of a lost manifest may have replaced one that begins earlier.
     fn manifest_of(&self, span: Span) -> io::Result<Arc<Manifest>> {
-        let manifest = self.manifest(0, span.until)?;
-        if manifest.span.numbers() != span.numbers() {
-            self.note_failure(span.until, &span.until.manifest_name(0), &invalid("it begins elsewhere"));
+        let manifest = self.manifest(span.level, span.until)?;
+        if let Err(error) = manifest.check_is_of(span) {
+            self.note_failure(span.until, &span.until.manifest_name(span.level), &error);
+            self.state().misfit = Some(span);
             return Err(Unread.into());
         }
         Ok(manifest)
@@ -198,7 +204,7 @@ impl Reading {
         let mut above = self.manifest(0, self.mark)?;
         loop {
             match above.branches.iter().copied().find(&is_reached) {
-                Some(summary) if summary.level > 0 => above = self.manifest(summary.level, summary.until)?,
+                Some(summary) if summary.level > 0 => above = self.manifest_of(summary)?,
                 span => return Ok(span),
             }
         }
@@ -267,7 +273,7 @@ impl Reading {
         let reaches = move |span: &Span| span.numbers().start < end && start < span.numbers().end;
         branches.retain(reaches);
         let with_list = move |summary: Span| {
-            let manifest = self.manifest(summary.level, summary.until)?;
+            let manifest = self.manifest_of(summary)?;
             // A look at the summary could then save no more than it costs.
             let is_one = manifest.branches.iter().filter(|it| reaches(it)).count() == 1;
             let entry = || self.values(summary.until, &manifest.lists, list..=list).next().transpose();

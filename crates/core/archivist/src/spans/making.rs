@@ -75,8 +75,7 @@ impl Turn {
     /// The last branch may have no manifest yet, so it comes with its lists.
     fn sum_up(&self, branches: [Span; BRANCHES], last_lists: Vec<RowsFile>) -> io::Result<Manifest> {
         let [older @ .., last] = branches;
-        let of_older =
-            older.iter().map(|it| Ok(self.blaming(it.until, self.manifest(it.level, it.until))?.lists));
+        let of_older = older.iter().map(|it| Ok(self.blaming(it.until, self.manifest_of(*it))?.lists));
         let files: Vec<_> = of_older.chain([Ok(last_lists)]).collect::<io::Result<_>>()?;
         let runs = files.iter().zip(branches).map(|(files, branch)| {
             entries_of(files, |name| self.get(name)).map(move |entry| self.blaming(branch.until, entry))

@@ -35,7 +35,12 @@ impl Turn {
             self.lacked.take();
             match (self.mend(span, &mut outcome.wanted), self.suspect.take()) {
                 (Err(_), Some(earlier)) if earlier.height < span.height => spans.extend([span, earlier]),
-                (Ok(false), _) => break,
+                (Ok(false), _) => {
+                    if outcome.again_from.is_none() && self.is_misnamed(span) {
+                        outcome.again_from = Some(span.number() + 1);
+                    }
+                    break;
+                }
                 (Ok(true), _) => outcome.mended += 1,
                 (Err(error), _) => {
                     if let Some(lacked) = self.lacked.take() {
@@ -51,6 +56,21 @@ impl Turn {
             }
         }
         Ok(())
+    }
+
+    /// Whether later spans take a summary that ends with this sound span for one that begins elsewhere. They were made before
+    /// another store's files were copied in, and must be made again on top of those.
+    fn is_misnamed(&self, until: Mark) -> bool {
+        let look = || {
+            let reading = Reading::new(self.cache.clone(), self.mark);
+            _ = reading.patiently(&*self.store, || reading.first_span(|it| it.until.height >= until.height));
+            reading.misfit().is_some_and(|it| it.until == until).then_some(reading)
+        };
+        // Another node may have done so since they were cached.
+        look()
+            .inspect(|reading| reading.renew(until.number() - 1, Mark::default()))
+            .and_then(|_| look())
+            .is_some()
     }
 
     /// Makes a span again if any of it is damaged or gone, and says whether it did. It adds to `wanted` the pieces of which

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use tidewater_archive::spans::{Cache, Manifest, Mark, Reading, StoredPiece};
+use tidewater_archive::spans::{Cache, Manifest, Mark, Reading, Span, StoredPiece};
 use tidewater_archive::{Archive, Fault, Kind, Piece, Ranges, SPANS, Store, attempt_prefix, check};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
@@ -149,6 +149,11 @@ impl Turn {
 
     pub fn manifest(&self, level: u8, end: Mark) -> io::Result<Manifest> {
         self.manifest_named(&end.manifest_name(level))
+    }
+
+    pub fn manifest_of(&self, branch: Span) -> io::Result<Manifest> {
+        let manifest = self.manifest(branch.level, branch.until)?;
+        manifest.check_is_of(branch).map(|()| manifest)
     }
 
     pub fn manifest_named(&self, name: &str) -> io::Result<Manifest> {
@@ -301,9 +306,10 @@ impl Turn {
                 self.piece(stored, until.number())?;
             }
         }
-        let top = manifest.branches.last().map_or(0, |root| root.level);
-        for level in (0..=top).filter(|_| with_index) {
-            let Manifest { index, lists, .. } = self.manifest(level, until)?;
+        let mut next = manifest.branches.last().copied().filter(|_| with_index);
+        while let Some(branch) = next {
+            let Manifest { index, lists, branches, .. } = self.manifest_of(branch)?;
+            next = branches.last().copied().filter(|it| it.level < branch.level);
             index.iter().chain(&lists).try_for_each(|rows| rows.check(&self.get(&rows.name())?))?;
         }
         Ok(())

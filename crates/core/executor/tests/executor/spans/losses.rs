@@ -81,6 +81,31 @@ fn what_a_store_has_gone_back_on_is_gone_only_until_it_turns_up() {
     [0, 6].into_iter().for_each(|replica| venue.assert_same(executor(replica)));
 }
 
+/// As when a store is moved: the new one has made a long span over what it lacked, and so its summary begins earlier.
+#[test]
+fn another_stores_summary_of_the_same_name_hides_no_rows() {
+    let mut venue = Venue::new(1);
+    venue.trade(8);
+    let mut copied = std::mem::take(&mut *venue.store.files());
+    copied.retain(|(_, name), _| Mark::height_of_manifest(name) <= Some(Height(1_600)));
+    let (disk, long) = (venue.world.kill(NODE), Retention { span_blocks: Some(200), ..in_spans() });
+    remove(&disk, "stored-");
+    venue.world.start_replica(0, long, disk);
+    venue.trade(6);
+    let is_replaced = |(path, file): (&(_, String), _)| {
+        path.1.starts_with("summary-") && venue.store.files().get(path).is_some_and(|it| it != file)
+    };
+    assert!(copied.iter().any(is_replaced));
+    venue.store.files().extend(copied);
+    venue.restart(0, long);
+    for round in 0..12 {
+        venue.trade(1);
+        let [page, whole] = [NODE, WHOLE].map(|node| venue.ask(node, &fills(Span::default())));
+        assert!(page == whole || page == UNAVAILABLE && round < 8, "round {round}");
+    }
+    venue.assert_same(NODE);
+}
+
 #[test]
 fn a_past_that_is_larger_than_the_disk_goes_from_a_follower_to_a_new_store() {
     let retention = Retention { reserve_mb: Some(1), ..in_spans() };
