@@ -38,3 +38,4 @@
 | A new connection to Hyperliquid's API read from before a confirmed trade | [link-read-from-before-its-connection](link-read-from-before-its-connection.md) |
 | A book's snapshot was older than the ticker just before it | [book-older-than-a-ticker](book-older-than-a-ticker.md) |
 | The trading page said "may have run" for ever | [page-asked-again-for-ever](page-asked-again-for-ever.md) |
+| An SDK left a sound gateway because its own process had paused | [own-pause-blamed-on-the-gateway](own-pause-blamed-on-the-gateway.md) |

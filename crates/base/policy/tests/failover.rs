@@ -130,6 +130,29 @@ fn no_order_is_copied_when_the_venue_is_slow_or_both_gateways_ail() {
 }
 
 #[test]
+fn a_client_that_keeps_pausing_as_its_pings_leave_keeps_a_sound_gateway() {
+    let mut pair = Pair::new(0, 2_000 * MS);
+    pair.second_opened(0);
+    let (mut ms, mut pongs) = (0, Vec::<(u64, Line, Height)>::new());
+    while ms < 20_000 {
+        ms += 1;
+        for (_, line, height) in pongs.extract_if(.., |&mut (at_ms, ..)| at_ms <= ms) {
+            pair.pong(ms * MS, line, Pong { height, ails: false });
+        }
+        while let Some(step) = pair.poll(ms * MS) {
+            let Step::Ping(line) = step else { panic!("{step:?} at {ms} ms") };
+            if ms > FAULT_MS && line == Line::First {
+                let due_us = pair.due_us();
+                ms += 200;
+                pair.excuse(ms * MS, ms * MS - due_us);
+            }
+            pongs.push((ms + if line == Line::First { 3 } else { 2 }, line, Height(ms / 25)));
+        }
+        assert!(!pair.is_diverted() && !pair.wants_second(ms * MS), "at {ms} ms");
+    }
+}
+
+#[test]
 fn a_gateway_that_limps_is_left_within_two_seconds() {
     for runs_ms in [(100, 900), (10, 70), (10, 80), (20, 150)] {
         let seen = run([Gateway { runs_ms, ..NEAR }, FAR], 100, 30);

@@ -27,7 +27,9 @@ const SHUNNED: Duration = Duration::from_secs(30);
 /// For this long after the first gateway gave cause for doubt, a second in its own region is better than none.
 const TROUBLED: Duration = Duration::from_secs(2);
 /// A timer that fires this late shows that this process was not running.
-const PAUSED: Duration = Duration::from_millis(100);
+const PAUSED: Duration = Duration::from_millis(5);
+/// A gateway that is in the middle of a long reply gets this much longer at a time.
+const DELIVERY: Duration = Duration::from_millis(100);
 
 struct Slot {
     /// An index into the keeper's `gateways`.
@@ -86,9 +88,10 @@ impl Keeper {
         };
         loop {
             let due = keeper.review().max(Instant::now());
+            let mut answer = None;
             tokio::select! {
                 biased;
-                Some(pong) = keeper.pongs.next() => keeper.pong(pong),
+                Some(pong) = keeper.pongs.next() => answer = Some(pong),
                 Some((task, connection)) = readied.recv() => keeper.opened(task, connection),
                 Some(ended) = keeper.sessions.join_next_with_id() => {
                     let (task, why) = ended.unwrap_or_else(|error| (error.id(), error.to_string()));
@@ -100,9 +103,16 @@ impl Keeper {
                 () = sleep_until(due) => {}
             }
             if due.elapsed() > PAUSED {
-                lock(&link.judgement).pair.excuse(due.elapsed().as_micros() as u64);
+                keeper.excuse(due.elapsed());
+            }
+            if let Some(pong) = answer {
+                keeper.pong(pong);
             }
         }
+    }
+
+    fn excuse(&self, gap: Duration) {
+        lock(&self.link.judgement).pair.excuse(self.link.micros(Instant::now()), gap.as_micros() as Micros);
     }
 
     fn find(&self, is_it: impl Fn(&Slot) -> bool) -> Option<Line> {
@@ -138,7 +148,7 @@ impl Keeper {
         let newest = &mut self.slots[line as usize].as_mut().expect("just found").newest;
         if height > newest.0 {
             *newest = (height, now);
-        } else if now - newest.1 > self.link.options.silence && self.link.may_leave(&connection) {
+        } else if asked - newest.1 > self.link.options.silence && self.link.may_leave(&connection) {
             self.leave(line, "it shows no new blocks");
         }
     }
@@ -270,9 +280,7 @@ impl Keeper {
                     Box::pin(async move { Pong { reading: ping.await, asked: now, connection } })
                         as BoxFuture<_>
                 })),
-                Some(Step::Leave(line, _)) if self.is_delivering(line) => {
-                    lock(&link.judgement).pair.excuse(PAUSED.as_micros() as u64);
-                }
+                Some(Step::Leave(line, _)) if self.is_delivering(line) => self.excuse(DELIVERY),
                 Some(Step::Leave(line, why)) => self.leave(line, why),
                 Some(Step::Swap) => self.slots.swap(0, 1),
             }

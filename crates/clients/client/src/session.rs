@@ -4,9 +4,11 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, login_message};
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
@@ -14,6 +16,7 @@ use crate::link::{Link, lock};
 use crate::{Endpoint, wire};
 
 const LOGINS_IN_FLIGHT: usize = 64;
+const TURNS: u32 = 8;
 
 /// Calls `ready` once the first senders are logged in. The error says why the connection ended.
 pub async fn run(
@@ -26,7 +29,8 @@ pub async fn run(
         let (mut reader, writer, certificate) = wire::dial(gateway, link.options.tls.clone()).await?;
         io::Result::Ok((reader.next().await?, reader, writer, certificate))
     };
-    let (hello, reader, writer, certificate) = timeout(link.options.silence, greeting).await??;
+    let (hello, reader, writer, certificate) =
+        timeout_while_running(link.options.silence, greeting).await??;
     let connection = match hello {
         Reply::Hello { version: PROTOCOL_VERSION, gateway, challenge, time, height } => {
             if link.has_one_address
@@ -61,6 +65,17 @@ pub async fn run(
     ended
 }
 
+/// Counts its own turns, so that a pause of this process uses up one at most.
+async fn timeout_while_running<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, Elapsed> {
+    let mut work = pin!(work);
+    for _ in 1..TURNS {
+        if let Ok(done) = timeout(limit / TURNS, &mut work).await {
+            return Ok(done);
+        }
+    }
+    timeout(limit / TURNS, work).await
+}
+
 /// Waits for `work` for as long as the gateway answers pings. Nothing else watches it before it is ready.
 async fn while_alive<T>(
     link: &Link,
@@ -72,7 +87,9 @@ async fn while_alive<T>(
         if let Ok(done) = timeout(silence / 4, &mut work).await {
             return Ok(done);
         }
-        timeout(silence, connection.ping()).await.map_err(|_| io::Error::other("it went silent"))?;
+        timeout_while_running(silence, connection.ping())
+            .await
+            .map_err(|_| io::Error::other("it went silent"))?;
     }
 }
 

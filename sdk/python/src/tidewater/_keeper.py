@@ -25,7 +25,9 @@ _SHUNNED_S = 30
 # For this long after the first gateway gave cause for doubt, a second in its own region is better than none.
 _TROUBLED_S = 2
 # A timer that fires this late shows that the event loop was blocked.
-_PAUSED_S = 0.1
+_PAUSED_S = 0.005
+# A gateway that is in the middle of a long reply gets this much longer at a time.
+_DELIVERY_S = 0.1
 
 
 @dataclass(eq=False)
@@ -54,21 +56,26 @@ class Keeper:
         self._tasks: set[asyncio.Task[None]] = set()
         self._backoff, self._failures, self._dial_at_s = Backoff(), 0, 0.0
         self._second_until_s = self._troubled_until_s = -math.inf
+        self._due_s = math.inf
 
     async def run(self) -> NoReturn:
         try:
             while True:
                 self._link.review.clear()
-                due_s = max(self._review(), self._loop.time())
+                self._due_s = max(self._review(), self._loop.time())
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout_at(due_s):
+                    async with asyncio.timeout_at(self._due_s):
                         await self._link.review.wait()
-                if (late_s := self._loop.time() - due_s) > _PAUSED_S:
-                    self._pair.excuse(late_s)
+                self._excuse_a_pause()
         finally:
             while self._slots:
                 self._close(self._slots[-1])
             await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _excuse_a_pause(self) -> None:
+        if (now_s := self._loop.time()) > self._due_s + _PAUSED_S:
+            self._pair.excuse(now_s, now_s - self._due_s)
+            self._due_s = now_s
 
     def _review(self) -> float:
         """Does what is due, and returns when more may be."""
@@ -104,7 +111,7 @@ class Keeper:
         elif step.startswith("ping") and slot.connection:
             slot.connection.call({"type": "ping"}).add_done_callback(partial(self._pong, slot, now_s))
         elif slot.connection and self._is_delivering(slot.connection):
-            self._pair.excuse(_PAUSED_S)
+            self._pair.excuse(now_s, _DELIVERY_S)
         else:
             self._leave(slot, "another gateway keeps beating it" if "limps" in step else "it went silent")
 
@@ -116,6 +123,7 @@ class Keeper:
         pong, now_s = ping.result(), self._loop.time()
         if not isinstance(pong, wire.Pong) or slot not in self._slots:
             return
+        self._excuse_a_pause()
         self._link.clock.observe(pong.height, pong.time_ms, now_s - asked_s)
         answered = self._pair.first_answered if slot is self._slots[0] else self._pair.second_answered
         answered(now_s, pong.height, pong.ailing)

@@ -42,6 +42,7 @@ class _Pings:
     due_s: float
     sent_s: float = 0
     unanswered: bool = False
+    was_paused: bool = False
     least_s: float | None = None
     excess_s: float = 0
     height: int = 0
@@ -49,15 +50,18 @@ class _Pings:
 
     def send(self, now_s: float, every_s: float) -> None:
         self.sent_s, self.unanswered, self.due_s = now_s, True, now_s + every_s
+        self.was_paused = False
 
     def late_after_s(self) -> float:
         return (_FIRST_GUESS_S if self.least_s is None else self.least_s) * 1.25 + _GRACE_S
 
     def answered(self, now_s: float, height: int, ails: bool) -> float:
+        self.unanswered, self.height, self.ails = False, height, ails
+        if self.was_paused:
+            return _FIRST_GUESS_S if self.least_s is None else self.least_s
         took_s = max(now_s - self.sent_s, 0)
         self.least_s = took_s if self.least_s is None else min(took_s, self.least_s * 1.125 + 0.0001)
         self.excess_s = (7 * self.excess_s + took_s - self.least_s) / 8
-        self.unanswered, self.height, self.ails = False, height, ails
         return took_s
 
 
@@ -129,12 +133,13 @@ class Pair:
         late_s = now_s - self._late_at_s()
         self._first.answered(now_s, height, ails)
         still_ails = self.diverted and ails and self._second is not None and not self._second.ails
+        is_behind = self._is_behind() and (self.diverted or not self._first.was_paused)
         if ails and self._second:
             self._second.due_s = now_s
         self._heard_s, self._was_late, self.diverted = now_s, late_s >= 0, False
         self._alarm = min(self._alarm + 4, 16) if late_s >= _ALARMING_S else max(self._alarm - 1, 0)
         self._passed += not self._was_late
-        if still_ails or self._is_behind():
+        if still_ails or is_behind:
             self._beaten(now_s)
         elif self._passed > _CONVINCING_PINGS:
             self._beaten_since_s = None
@@ -191,11 +196,13 @@ class Pair:
             self.closed(now_s, first=True)
             self._second, self._nearer = former, 0
 
-    def excuse(self, gap_s: float) -> None:
-        """The event loop was blocked for `gap_s`, so that much of any silence was its own."""
+    def excuse(self, now_s: float, gap_s: float) -> None:
+        """The event loop was blocked for `gap_s`, so that much of any silence was its own. A ping may not
+        even have left, so its wait begins again, once."""
         for pings in (self._first, self._second):
             if pings and pings.unanswered:
-                pings.sent_s += gap_s
+                pings.sent_s = min(now_s, pings.sent_s + gap_s) if pings.was_paused else now_s
+                pings.was_paused = True
         if self._beaten_since_s is not None:
             self._beaten_since_s += gap_s
 

@@ -1,8 +1,9 @@
 """The life of one connection: the greeting, every sender's login, and the reading and writing."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import NoReturn, cast
 
 from websockets.asyncio.client import connect
@@ -15,12 +16,13 @@ from ._link import Link
 _MAX_REPLY_BYTES = 256 << 20
 _PINGS_PER_SILENCE = 4
 _LOGINS_IN_FLIGHT = 64
+_TURNS = 8
 
 
 async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> None:
     """Calls `ready` once the first senders are logged in. The exception says why the connection ended."""
     began_s = time.monotonic()
-    async with asyncio.timeout(link.options.silence_s):
+    async with _timeout_while_running(link.options.silence_s):
         socket = await connect(
             f"wss://{gateway}/v1/ws?batch=true",
             sock=await dial(gateway),
@@ -33,7 +35,7 @@ async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> 
             create_connection=Socket,
         )
     try:
-        async with asyncio.timeout(link.options.silence_s):
+        async with _timeout_while_running(link.options.silence_s):
             hello = wire.decode(await socket.recv())[0]
         if not isinstance(hello, wire.Hello) or hello.version != wire.PROTOCOL_VERSION:
             raise LeaveGateway(f"it began with {hello}")
@@ -44,6 +46,23 @@ async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> 
     finally:
         # A closing handshake would wait for a gateway that may be frozen.
         socket.transport.abort()
+
+
+@contextlib.asynccontextmanager
+async def _timeout_while_running(limit_s: float) -> AsyncIterator[None]:
+    """Counts its own turns, so that a blocked event loop uses up one at most."""
+
+    async def count() -> None:
+        for _ in range(_TURNS):
+            await asyncio.sleep(limit_s / _TURNS)
+        timeout.reschedule(0)
+
+    async with asyncio.timeout(None) as timeout:
+        counting = asyncio.create_task(count())
+        try:
+            yield
+        finally:
+            counting.cancel()
 
 
 async def _serve(link: Link, connection: Connection, ready: Callable[[Connection], None]) -> None:

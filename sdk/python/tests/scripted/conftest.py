@@ -5,6 +5,7 @@ import asyncio
 import selectors
 import socket
 import time
+from collections.abc import Callable
 from typing import Any
 
 import pytest
@@ -14,8 +15,9 @@ TURN_S = 0.000_01
 
 
 @pytest.fixture(autouse=True)
-def steady_time(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Time passes only while the event loop has nothing to do, and by no more than it meant to wait."""
+def pause(monkeypatch: pytest.MonkeyPatch) -> Callable[[float], None]:
+    """Time passes only while the event loop has nothing to do, and by no more than it meant to wait. A test
+    calls this to block the event loop for so many seconds."""
     select, now_ns = selectors.DefaultSelector.select, time.monotonic_ns()
     boot_ns = time.time_ns() - now_ns
 
@@ -26,6 +28,10 @@ def steady_time(monkeypatch: pytest.MonkeyPatch) -> None:
         now_ns += round(1e9 * (TURN_S if events else TURN_S + wait_s))
         return events
 
+    def block(span_s: float) -> None:
+        nonlocal now_ns
+        now_ns += round(1e9 * span_s)
+
     async def resolve_without_a_thread(_: object, *args: Any, **options: Any) -> Any:
         return socket.getaddrinfo(*args, **options)
 
@@ -35,3 +41,4 @@ def steady_time(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(time, "monotonic", lambda: now_ns / 1e9)
     monkeypatch.setattr(time, "time_ns", lambda: boot_ns + now_ns)
     monkeypatch.setattr(time, "time", lambda: (boot_ns + now_ns) / 1e9)
+    return block

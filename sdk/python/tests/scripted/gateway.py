@@ -7,7 +7,7 @@ import dataclasses
 import json
 import ssl
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from ipaddress import ip_address
@@ -53,6 +53,8 @@ class Peer:
         """Set it to call the next query of the newest header `busy`."""
         self.is_stuck = False
         """While it is, its newest block is from before this connection."""
+        self.on_ping: Callable[[], Awaitable[None]] | None = None
+        """It runs before each pong."""
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
 
     async def serve(self, ahead_ms: int, crowd: list[str], is_starting: bool) -> None:
@@ -76,6 +78,8 @@ class Peer:
                 if self.gateway == 0 or sender not in range(76, 196):
                     await self.reply("logged_in", public_key=key, sender=sender, holder=5)
             elif request["type"] == "ping":
+                if self.on_ping:
+                    await self.on_ping()
                 if self.answers_pings:
                     await self.reply("pong", id=request["id"], ailing=self.ails, **clock())
             elif request["type"] == "query" and request["query"] == {"type": "header", "height": None}:

@@ -75,6 +75,8 @@ struct Pings {
     due_us: Micros,
     sent_us: Micros,
     unanswered: bool,
+    /// This process has stood still since the last ping was sent, so its round trip and its height say nothing of the gateway.
+    was_paused: bool,
     /// The shortest round trip of late.
     least_us: Option<Micros>,
     /// A moving average of how much longer they take.
@@ -86,6 +88,7 @@ struct Pings {
 impl Pings {
     fn send(&mut self, now_us: Micros, every_us: Micros) {
         (self.sent_us, self.unanswered, self.due_us) = (now_us, true, now_us + every_us);
+        self.was_paused = false;
     }
 
     fn late_after_us(&self) -> Micros {
@@ -94,10 +97,13 @@ impl Pings {
 
     /// Returns the round trip.
     fn answered(&mut self, now_us: Micros, pong: Pong) -> Micros {
+        (self.unanswered, self.height, self.ails) = (false, pong.height, pong.ails);
+        if self.was_paused {
+            return self.least_us.unwrap_or(FIRST_GUESS_US);
+        }
         let took_us = now_us.saturating_sub(self.sent_us);
         let least_us = self.least_us.map_or(took_us, |us| took_us.min(us + us / 8 + 100));
         (self.least_us, self.excess_us) = (Some(least_us), (7 * self.excess_us + took_us - least_us) / 8);
-        (self.unanswered, self.height, self.ails) = (false, pong.height, pong.ails);
         took_us
     }
 }
@@ -240,11 +246,13 @@ impl Pair {
             self.was_late = now_us >= late_at_us;
             let alarming = now_us >= late_at_us + ALARMING_US;
             self.alarm = if alarming { 16.min(self.alarm + 4) } else { self.alarm.saturating_sub(1) };
-            let still_ails = std::mem::take(&mut self.diverted) && self.ails_alone();
+            let was_diverted = std::mem::take(&mut self.diverted);
             if let Some(second) = self.second.as_mut().filter(|_| pong.ails) {
                 second.due_us = now_us;
             }
-            if still_ails || self.is_behind() {
+            if was_diverted && self.ails_alone()
+                || self.is_behind() && (was_diverted || !self.first.was_paused)
+            {
                 return self.beaten(now_us);
             }
             let passed = self.trouble.map(|(since_us, passed)| (since_us, passed + u8::from(!self.was_late)));
@@ -352,10 +360,13 @@ impl Pair {
         Some(step)
     }
 
-    /// This process did not run for `gap_us`, so that much of any silence was its own.
-    pub fn excuse(&mut self, gap_us: Micros) {
-        for pings in [Some(&mut self.first), self.second.as_mut()].into_iter().flatten() {
-            pings.sent_us += if pings.unanswered { gap_us } else { 0 };
+    /// This process did not run for `gap_us`, so that much of any silence was its own. A ping may not even have left,
+    /// so its wait begins again. It does so only once, or a process that keeps pausing would never leave a gateway.
+    pub fn excuse(&mut self, now_us: Micros, gap_us: Micros) {
+        let both = [Some(&mut self.first), self.second.as_mut()].into_iter().flatten();
+        for pings in both.filter(|it| it.unanswered) {
+            let has_begun_again = std::mem::replace(&mut pings.was_paused, true);
+            pings.sent_us = if has_begun_again { now_us.min(pings.sent_us + gap_us) } else { now_us };
         }
         self.trouble = self.trouble.map(|(since_us, passed)| (since_us + gap_us, passed));
     }

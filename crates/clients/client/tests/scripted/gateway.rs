@@ -50,6 +50,8 @@ pub struct Peer {
     pub is_busy: Arc<AtomicBool>,
     /// How long it takes between the bytes that it writes, in milliseconds.
     pub byte_ms: Arc<AtomicU64>,
+    /// For how many milliseconds the client stands still as each ping leaves.
+    pub pause_ms: Arc<AtomicU64>,
 }
 
 fn frame(reply: impl BorshSerialize) -> Vec<u8> {
@@ -210,12 +212,19 @@ impl Peer {
         let is_busy = Arc::new(AtomicBool::new(false));
         let busy = is_busy.clone();
         let (stuck, cut_at) = (is_stuck.clone(), now() - 1);
+        let pause_ms = Arc::new(AtomicU64::new(0));
+        let pause = pause_ms.clone();
         let reader = tasks.spawn(async move {
             let mut logged_in = false;
             loop {
                 let mut frame = vec![0; input.read_u32_le().await.ok()? as usize];
                 input.read_exact(&mut frame).await.ok()?;
-                match borsh::from_slice(&frame).unwrap() {
+                let (request, pause_ms) = (borsh::from_slice(&frame).unwrap(), pause.load(Relaxed));
+                if pause_ms > 0 && matches!(request, Request::Ping { .. } | Request::Probe { .. }) {
+                    tokio::time::advance(Duration::from_millis(pause_ms)).await;
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                match request {
                     Request::Login { public_key, .. } => {
                         let number = numbers.lock().unwrap().iter().position(|it| *it == public_key);
                         let sender = SenderId(number.map_or(5, |number| 6 + number as u32));
@@ -277,6 +286,7 @@ impl Peer {
             is_stuck,
             is_busy,
             byte_ms,
+            pause_ms,
         }
     }
 

@@ -6,6 +6,7 @@ mod disconnect;
 mod feeds;
 mod gateway;
 mod later;
+mod pauses;
 mod reads;
 mod second;
 mod time;
