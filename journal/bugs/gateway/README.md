@@ -44,3 +44,4 @@
 | A second retry was not marked as a duplicate | [second-retry-was-not-a-duplicate](second-retry-was-not-a-duplicate.md) |
 | Waits for the open block held up look-ups and long reads | [waits-for-the-open-block-went-too-far](waits-for-the-open-block-went-too-far.md) |
 | With nearly full disks, a mass quote was called malformed and pulled nothing | [full-disks-called-a-quote-malformed](full-disks-called-a-quote-malformed.md) |
+| A gateway in a region that could not send said that it was well | [mute-gateway-said-it-was-well](mute-gateway-said-it-was-well.md) |

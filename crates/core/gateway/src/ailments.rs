@@ -12,8 +12,9 @@ pub struct Ailments {
     cut_off_us: BTreeMap<NodeId, Micros>,
     /// When each replica's executor last told of a new block.
     block_us: [Micros; REPLICAS],
-    /// When a copy was last committed, or none was waiting.
-    served_us: Micros,
+    /// When it last answered a probe.
+    answer_us: [Micros; REPLICAS],
+    ask_at_us: Micros,
     /// The workers that have stopped waiting for this gateway.
     slow_at: BTreeSet<NodeId>,
 }
@@ -22,6 +23,7 @@ impl Ailments {
     pub fn set_cut_off(&mut self, now_us: Micros, worker: NodeId, is_cut_off: bool) {
         if is_cut_off {
             self.cut_off_us.entry(worker).or_insert(now_us);
+            self.ask_at_us = now_us;
         } else {
             self.cut_off_us.remove(&worker);
         }
@@ -46,25 +48,31 @@ impl Ailments {
         }
     }
 
-    pub fn served(&mut self, now_us: Micros) {
-        self.served_us = now_us;
-    }
-
-    /// No copy is waiting. That clears no doubt, since its clients may only have gone elsewhere, and would come back.
-    pub fn note_idle(&mut self, now_us: Micros, patience_us: Micros) {
-        if self.cut_off_us.is_empty() || now_us < self.served_us + patience_us {
-            self.served_us = now_us;
+    pub fn hear_answer(&mut self, now_us: Micros, from: NodeId) {
+        if let NodeId::Executor(replica) = from {
+            self.answer_us[replica.index()] = now_us;
         }
     }
 
-    /// Whether a replica is cut off, and this gateway seems to be on its side of the cut. That replica's own blocks
-    /// show nothing, since it may still be running old commits. Where only what leaves is lost, blocks go on coming,
-    /// and copies wait for longer than `patience_us`.
+    /// Whether to ask the executors something now, to see which of them hear this gateway.
+    pub fn must_ask(&mut self, now_us: Micros, patience_us: Micros) -> bool {
+        let is_due = !self.cut_off_us.is_empty() && now_us >= self.ask_at_us;
+        if is_due {
+            self.ask_at_us = now_us + patience_us / 3;
+        }
+        is_due
+    }
+
+    /// Whether a replica is cut off, and this gateway has not shown that it is on the other side of the cut. That takes
+    /// a block from a replica which is in touch, since one that is not may still be running old commits. It also takes
+    /// an answer, since blocks go on coming where only what leaves is lost.
     pub fn is_cut_off(&self, now_us: Micros, patience_us: Micros) -> bool {
-        let Some(&since_us) = self.cut_off_us.values().min() else { return false };
+        let Some(&since_us) = self.cut_off_us.values().max() else { return false };
         let is_in_touch =
             |&replica: &ReplicaId| self.cut_off_us.keys().all(|it| it.replica() != Some(replica));
-        ReplicaId::all().filter(is_in_touch).all(|replica| self.block_us[replica.index()] <= since_us)
-            || now_us >= self.served_us + patience_us
+        !ReplicaId::all().filter(is_in_touch).map(ReplicaId::index).any(|replica| {
+            self.block_us[replica] > since_us
+                && self.answer_us[replica] >= since_us.max(now_us.saturating_sub(patience_us))
+        })
     }
 }

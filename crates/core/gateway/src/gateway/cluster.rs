@@ -10,7 +10,7 @@ use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Layout;
-use tidewater_types::{Fate, Height, Micros, NodeId, Refusal, UnixMillis};
+use tidewater_types::{Fate, Height, Key, Micros, NodeId, Refusal, SenderId, UnixMillis};
 
 use super::Gateway;
 use crate::copies::Word;
@@ -209,9 +209,6 @@ impl Machine for Gateway {
             // What an executor has run is committed, so it holds also from one that was just left.
             ToGateway::Executed { time, notices, sealed } => {
                 self.progressed(now, from, sealed.map(|header| header.height), time);
-                if !notices.is_empty() {
-                    self.ailments.served(now.mono_us);
-                }
                 if let Some(header) = sealed {
                     self.feeds.supply.blocks.put_header(from, header);
                     self.publish(now, header.height);
@@ -225,6 +222,7 @@ impl Machine for Gateway {
             ToGateway::Duplicates(attempts) => self.copies(now).0.found_taken(&attempts),
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);
+                self.ailments.hear_answer(now.mono_us, from);
                 if let Some(rank) = self.routes.executors.answered_probe(now.mono_us, from) {
                     let (copies, mut cx) = self.copies(now);
                     copies.probed(from, rank, notice, time, &mut cx);
@@ -304,8 +302,8 @@ impl Machine for Gateway {
             self.draining.iter_mut().for_each(|drain| drain.excuse(now_us, gap_us));
         }
         self.review_routes(now, out);
-        if self.copies.len() == 0 {
-            self.ailments.note_idle(now_us, self.venue.patience_us);
+        if self.ailments.must_ask(now_us, self.venue.patience_us) {
+            self.routes.executors.probe(now_us, SenderId::OPERATOR, Key::default(), out);
         }
         self.sessions.dismiss_silent(now_us);
         self.refuse_withheld(now);

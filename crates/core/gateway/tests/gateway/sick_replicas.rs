@@ -180,15 +180,40 @@ fn a_spare_that_is_slower_than_the_worker_in_use_wins_no_trial() {
     assert_eq!(rig.metric("gateway_moves_total"), 1.0);
 }
 
+fn ails(rig: &mut Rig) -> bool {
+    rig.take_replies();
+    rig.send(CLIENT, client::Request::Ping { id: 1 });
+    rig.send(CLIENT, client::Request::Probe { id: 2 });
+    let [client::Reply::Pong { id: 1, .. }, probed] = &rig.take_replies()[..] else { panic!("no pong") };
+    matches!(probed, client::Reply::Ailing { id: 2, .. })
+}
+
+#[test]
+fn a_gateway_that_hears_blocks_across_a_cut_ails_from_the_first_word_of_it_if_it_is_not_heard_there() {
+    let mut rig = Rig::new();
+    rig.faults.extend([3, 4, 5, 6].map(|replica| (executor(replica), Fault::Deaf)));
+    [0, 1].into_iter().for_each(|replica| rig.hear(worker(replica), peer::ToGateway::CutOff(true)));
+    for turn in 0..300 {
+        rig.run_ms(10);
+        assert!(ails(&mut rig), "not in turn {turn}");
+    }
+    [0, 1].into_iter().for_each(|replica| rig.hear(worker(replica), peer::ToGateway::CutOff(false)));
+    assert!(!ails(&mut rig));
+}
+
+#[test]
+fn an_idle_gateway_that_is_on_the_quorums_side_of_a_cut_stays_well() {
+    let mut rig = Rig::new();
+    rig.hear(worker(0), peer::ToGateway::CutOff(true));
+    rig.run_ms(60);
+    for turn in 0..300 {
+        rig.run_ms(10);
+        assert!(!ails(&mut rig), "in turn {turn}");
+    }
+}
+
 #[test]
 fn a_probe_tells_of_a_cut_until_a_replica_beyond_it_shows_a_block() {
-    let ails = |rig: &mut Rig| {
-        rig.take_replies();
-        rig.send(CLIENT, client::Request::Ping { id: 1 });
-        rig.send(CLIENT, client::Request::Probe { id: 2 });
-        let [client::Reply::Pong { id: 1, .. }, probed] = &rig.take_replies()[..] else { panic!("no pong") };
-        matches!(probed, client::Reply::Ailing { id: 2, .. })
-    };
     let mut rig = Rig::new();
     assert!(!ails(&mut rig));
     let height = rig.height();
