@@ -14,7 +14,7 @@ use crate::run::{LONGEST_GAP_US, Run, SECOND_US};
 /// The longest that a start may take, whatever its replicas say of themselves.
 const WHOLE_START_US: Micros = SECOND_US;
 /// Or so many of the longest round trips, if that is more.
-const WHOLE_START_ROUND_TRIPS: u64 = 10;
+const WHOLE_START_ROUND_TRIPS: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct Headers {

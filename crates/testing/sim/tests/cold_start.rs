@@ -1,4 +1,4 @@
-//! `stalled` counts from when four restarted replicas have caught up, and gives the whole start 1 s or ten round trips.
+//! `stalled` counts from when four restarted replicas have caught up, and gives the whole start 1 s or eight round trips.
 //! Machines take none here, so this is what the rules cost.
 
 use tidewater_sim::{Blow, restart_between_continents, time};
@@ -27,7 +27,7 @@ fn a_cold_start_by_six_stalls_nothing_once_four_have_caught_up() {
 }
 
 #[test]
-fn a_cold_start_between_continents_takes_ten_round_trips_at_most_and_keeps_every_promise() {
+fn a_cold_start_between_continents_takes_eight_round_trips_at_most_and_keeps_every_promise() {
     for seed in 0..6 {
         let outcome = restart_between_continents(seed);
         assert!(outcome.failure.is_none(), "{outcome}");

@@ -260,10 +260,10 @@ fn the_longest_gap_depends_on_the_topology_and_on_what_failed() {
     allows(4850, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 8000, 8600)));
     allows(5000, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 8000, 9500)));
     allows(4900, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 7900, 9500)));
-    // Or ten round trips, if that is more.
-    allows(5200, &|script| {
+    // Or eight round trips, if that is more.
+    allows(5260, &|script| {
         script.facts.longest_round_trip_us = 220 * MS;
-        script.facts.faults.push(restart(&[0, 1, 2, 3], 7000, 9500));
+        script.facts.faults.push(restart(&[0, 1, 2, 3], 7500, 9500));
     });
     // Their word counts for nothing if the quorum was never lost, or was brought back by the end of a pause.
     allows(250, &|script| {

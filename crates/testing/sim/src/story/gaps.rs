@@ -2,6 +2,7 @@
 //! so that no seed meets it by luck.
 
 use tidewater_config::Topology;
+use tidewater_policy::timers::Timers;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
 use super::{Story, draw};
@@ -97,8 +98,8 @@ fn disks_that_recover_at_any_moment_of_a_block_stall_nothing_once_their_slow_syn
 }
 
 /// The seal waits for the leader's worker, and a successor waits for it afresh. Once a block has lasted `age_us`, their
-/// region's primaries freeze. Returns whether one did.
-fn fail_twice_in_one_block(world: &mut World, age_us: Micros) -> bool {
+/// region's primaries freeze. Returns whether one did, and the gap.
+fn fail_twice_in_one_block(world: &mut World, age_us: Micros) -> (bool, Micros) {
     let leader = world.witness.leader();
     let worker = world.index(NodeId::Worker(leader, Shard(0)));
     for peer in Vec::from_iter((0..world.nodes.len()).filter(|&it| world.nodes[it].site != leader)) {
@@ -106,7 +107,7 @@ fn fail_twice_in_one_block(world: &mut World, age_us: Micros) -> bool {
         world.network.path(peer, worker).cut_until_us = 60_000 * MS;
     }
     let (mut height, mut block_us) = (world.witness.newest.height, world.now_us());
-    let deadline_us = block_us + 500 * MS;
+    let deadline_us = block_us + 2 * Timers::of(&world.scenario.layout).stall_us();
     while world.now_us() < deadline_us.min(block_us + age_us) {
         world.run_for(MS).unwrap();
         if std::mem::replace(&mut height, world.witness.newest.height) != height {
@@ -119,9 +120,7 @@ fn fail_twice_in_one_block(world: &mut World, age_us: Micros) -> bool {
         let index = world.index(NodeId::Primary(replica));
         world.nodes[index].paused_until_us = Micros::MAX;
     }
-    let gap_us = world.now_us() - block_us + next_block_us(world);
-    assert!(gap_us <= 250 * MS, "a second failure after {age_us} us leaves a gap of {gap_us} us");
-    has_lasted
+    (has_lasted, world.now_us() - block_us + next_block_us(world))
 }
 
 #[test]
@@ -130,11 +129,23 @@ fn a_second_failure_in_one_block_stalls_nothing() {
     for age_us in [110 * MS, 130 * MS, 170 * MS] {
         for seed in 0..12 {
             play(seed, Topology::Continental, |world| {
-                struck += u32::from(fail_twice_in_one_block(world, age_us))
+                let (has_lasted, gap_us) = fail_twice_in_one_block(world, age_us);
+                assert!(gap_us <= 250 * MS, "a second failure after {age_us} us leaves a gap of {gap_us} us");
+                struck += u32::from(has_lasted);
             });
         }
     }
     assert!(struck >= 6, "only {struck} blocks waited out the first failure");
+}
+
+#[test]
+fn a_second_failure_in_one_block_stalls_nothing_between_continents() {
+    let mut gaps_us = Vec::new();
+    for (seed, age_us) in (0..).zip((200 * MS..400 * MS).step_by(40 * MS as usize)) {
+        play(seed, Topology::Global, |world| gaps_us.push(fail_twice_in_one_block(world, age_us)));
+    }
+    assert!(gaps_us.iter().all(|&(_, us)| us <= 880 * MS), "stalled for {gaps_us:?} us");
+    assert!(gaps_us.iter().filter(|it| it.0).count() >= 2, "too few blocks lasted: {gaps_us:?}");
 }
 
 /// Restarts everything 8 s after the last snapshot, on executors that take `entry_us` for each entry.
