@@ -56,3 +56,5 @@
 | After a change of executor, a gateway's watermark left before clients could see the block | [watermark-before-the-header](watermark-before-the-header.md) |
 | Workers' own disks were not watched | [workers-disks-not-watched](workers-disks-not-watched.md) |
 | On slow disks, a takeover met a block that was needlessly long | [uneven-blocks-on-slow-disks](uneven-blocks-on-slow-disks.md) |
+| Workers waited 100 ms for the last batches of a region that was cut off | [last-batches-of-a-lost-region](last-batches-of-a-lost-region.md) |
+| Six replicas waited for the seventh, if one had a bad sector and another an empty disk | [bad-sector-beside-an-empty-disk](bad-sector-beside-an-empty-disk.md) |

@@ -25,8 +25,8 @@ impl fmt::Display for Unreadable {
         write!(
             f,
             "{} cannot be read: {}. If that is a bad sector, this node moves the file to {GIVEN_UP_FOLDER}/ after \
-             {FAILED_STARTS} such starts with four other replicas caught up, three of the last four, or five with whole logs, \
-             and catches up. If the disk has failed for good, start the node with an empty data folder",
+             {FAILED_STARTS} such starts with four other replicas caught up, three of the last four, or at most one more \
+             bad log among six or seven, and catches up. If the disk has failed for good, start the node with an empty data folder",
             self.name, self.cause
         )
     }

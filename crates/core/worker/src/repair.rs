@@ -14,6 +14,8 @@ use crate::batch_store::BatchStore;
 const GRACE_US: Micros = 8_000;
 /// The same for one that others hold and no anchor proposes yet. It cannot be certified until it is fetched.
 const UNPROPOSED_GRACE_US: Micros = 100_000;
+/// An author that has sent nothing for this long is not sending that one either.
+const SILENT_US: Micros = 20_000;
 /// On top of the round trip.
 const TIMEOUT_US: Micros = 60_000;
 /// The turns that a request and its answer wait for, at both ends.
@@ -34,6 +36,8 @@ pub struct Repair {
     /// Added to every wait.
     slack_us: Micros,
     linked: [bool; REPLICAS],
+    /// When a batch last came from each author.
+    heard_us: [Micros; REPLICAS],
     needs: BTreeMap<LaneId, Need>,
     /// When each lane's request in flight is given up.
     asked: BTreeMap<LaneId, Micros>,
@@ -47,6 +51,7 @@ impl Repair {
             nearest,
             slack_us: 0,
             linked: Default::default(),
+            heard_us: Default::default(),
             needs: BTreeMap::new(),
             asked: BTreeMap::new(),
         }
@@ -54,6 +59,10 @@ impl Repair {
 
     pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
         self.linked[replica.index()] = up;
+    }
+
+    pub fn note_batch(&mut self, now_us: Micros, author: ReplicaId) {
+        self.heard_us[author.index()] = now_us;
     }
 
     /// What a late worker lacks is most likely unread in its own sockets, and its peers are as slow to answer.
@@ -99,7 +108,8 @@ impl Repair {
             }
             // A batch behind a gap, or from an author out of reach, is not on its way.
             let coming = gap_end.is_none() && self.linked[lane.replica.index()];
-            let grace_us = if is_proposed { GRACE_US } else { UNPROPOSED_GRACE_US };
+            let is_silent = now_us > self.heard_us[lane.replica.index()] + SILENT_US + self.slack_us;
+            let grace_us = if is_proposed || is_silent { GRACE_US } else { UNPROPOSED_GRACE_US };
             let ask_us = now_us + if coming { grace_us + self.slack_us } else { 0 };
             let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, tried: Vec::new() });
             if need.tried.is_empty() {
@@ -136,8 +146,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_source_that_has_given_a_receipt_is_asked_next_however_many_have_failed() {
+    /// Replica 0 lacks the first batch of a lane of replica 6.
+    fn lacking() -> (Repair, BatchStore, LaneProgress) {
         let layout =
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
         let (mut repair, store) =
@@ -149,7 +159,7 @@ mod tests {
             kind: LaneKind::Cancels,
             incarnation: Incarnation(1),
         };
-        let mut listed = LaneProgress {
+        let listed = LaneProgress {
             lane,
             floor: Default::default(),
             committed: Some(0),
@@ -157,6 +167,26 @@ mod tests {
             proposed: 1,
             held: [0; REPLICAS],
         };
+        (repair, store, listed)
+    }
+
+    #[test]
+    fn a_batch_that_only_others_hold_is_waited_for_only_while_its_author_is_heard() {
+        for (heard_until_ms, expected_ms) in [(0, 29), (200, 100)] {
+            let ((mut repair, store, mut listed), mut out) = (lacking(), Outbox::default());
+            (listed.proposed, listed.held[4]) = (0, 1);
+            let asked_ms = (0..200).find(|&ms| {
+                repair.note_batch(1_000 * ms.min(heard_until_ms), ReplicaId(6));
+                repair.ask(1_000 * ms, &[listed], &store, &mut out);
+                !out.0.is_empty()
+            });
+            assert_eq!(asked_ms, Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn a_source_that_has_given_a_receipt_is_asked_next_however_many_have_failed() {
+        let (mut repair, store, mut listed) = lacking();
         let mut out = Outbox::default();
         for turn in 0..4 {
             listed.held[4] = u64::from(turn == 3);

@@ -195,7 +195,8 @@ impl Worker {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
             }
             (NodeId::Worker(..), ToWorker::Batch { .. }) if !self.batch_store.has_room() => {}
-            (NodeId::Worker(..), ToWorker::Batch { batch, list_price }) => {
+            (NodeId::Worker(author, _), ToWorker::Batch { batch, list_price }) => {
+                self.repair.note_batch(now_us, author);
                 self.receive(now_us, &batch, list_price, true)?
             }
             (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {

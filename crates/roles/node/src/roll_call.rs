@@ -4,7 +4,8 @@
 //! it has caught up. So however many disks fail, at most three of the seven logs lack anything at once.
 //!
 //! Nobody is ready while the venue waits to start, perhaps for this very node. Five others whose logs are whole will then
-//! do, which leaves the two bad disks that a cold start allows.
+//! do, which leaves the two bad disks that a cold start allows. So will four, if only one more was in reach in all the time
+//! that the node asked: a start by those six also has two bad disks at most.
 //!
 //! Once all but a few are struck out, three of those can readmit the node, and are enough. Only primaries know of that, so a
 //! worker asks its own as well. One says so by giving both answers, which a release that knows nothing of this can read.
@@ -29,6 +30,8 @@ struct RollCall {
     primary: Option<NodeId>,
     ready: BTreeSet<NodeId>,
     whole: BTreeSet<NodeId>,
+    /// The peers that have been in reach at any time.
+    met: BTreeSet<NodeId>,
     /// Where it asks.
     epoch: Epoch,
     greetings: BTreeMap<NodeId, Lineage>,
@@ -50,12 +53,18 @@ impl RollCall {
             primary,
             ready: BTreeSet::new(),
             whole: BTreeSet::new(),
+            met: BTreeSet::new(),
             epoch,
             greetings: BTreeMap::new(),
         }
     }
 
     fn handle(&mut self, event: Event, out: &mut Outbox) {
+        if let Event::Link { peer, up: true } = event
+            && self.peers.contains(&peer)
+        {
+            self.met.insert(peer);
+        }
         let is_asked = |peer| self.peers.contains(&peer) || self.primary == Some(peer);
         match event {
             Event::Link { peer, up: true } if is_asked(peer) => out.send(peer, Message::AskReady),
@@ -86,6 +95,12 @@ impl RollCall {
         let of_the_few = if self.primary.as_ref().is_some_and(readmits) { sound } else { count(&readmits) };
         count(&|it| self.ready.contains(it)) >= QUORUM || sound > QUORUM || of_the_few + 1 >= QUORUM
     }
+
+    /// The answer once all that are in reach have had their time.
+    fn settles(&self) -> bool {
+        let sound = self.met.iter().filter(|it| self.ready.contains(it) || self.whole.contains(it));
+        self.has_a_quorum() || sound.count() >= QUORUM && self.met.len() + 1 == self.peers.len()
+    }
 }
 
 /// The node must not run on `net` afterwards.
@@ -105,7 +120,7 @@ pub(crate) fn finds_a_quorum(node: NodeId, epoch: Epoch, net: &mut Net) -> bool 
             }
         }
     }
-    call.has_a_quorum()
+    call.settles()
 }
 
 /// Wrong clocks say nothing of a log, and a primary speaks of them only when it waits for nothing else.
@@ -212,6 +227,21 @@ mod tests {
         assert!(call.has_a_quorum());
         call.handle(Event::Link { peer: primary(1), up: false }, &mut Outbox::default());
         assert!(!call.has_a_quorum());
+    }
+
+    #[test]
+    fn a_bad_sector_is_given_up_beside_one_empty_disk_if_the_seventh_is_away() {
+        for (whole, empty, is_spared) in [(4, 1, true), (4, 0, false), (4, 2, false), (3, 2, false)] {
+            let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+            for replica in 1..=whole + empty {
+                let mut status = Status { waiting_for: Some("a leader".into()), ..Status::default() };
+                status.add("log_whole", &[], (replica <= whole).into());
+                meet_with(&mut call, primary(replica), &status);
+            }
+            // One that cannot read its own log comes and goes.
+            call.handle(Event::Link { peer: primary(6), up: false }, &mut Outbox::default());
+            assert_eq!((call.has_a_quorum(), call.settles()), (false, is_spared), "{whole} and {empty}");
+        }
     }
 
     #[test]

@@ -93,6 +93,11 @@ fn clients_leave_a_region_that_is_cut_off_from_the_leader() {
 }
 
 #[test]
+fn clients_leave_a_region_whose_last_batches_reach_only_some_of_the_others() {
+    assert_every_outcome_within_250_ms(0, Loss::Severed);
+}
+
+#[test]
 fn clients_leave_a_region_that_cannot_send() {
     assert_every_outcome_within_250_ms(0, Loss::Mute);
 }

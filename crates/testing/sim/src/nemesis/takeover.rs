@@ -33,6 +33,8 @@ pub enum Loss {
     Killed,
     Frozen,
     CutOff,
+    /// What is on its way is lost too, so its last batches reach only some of the others.
+    Severed,
     /// It hears the others, and they do not hear it.
     Mute,
     Deaf,
@@ -89,6 +91,7 @@ impl Nemesis {
                     Loss::Killed => self.kill(world, &lost, Disk::Kept, false, span_us),
                     Loss::Frozen => self.pause(world, &lost, span_us),
                     Loss::CutOff => self.cut(world, &lost, &elsewhere, true, span_us),
+                    Loss::Severed => self.sever(world, &lost, &elsewhere, span_us),
                     Loss::Mute => self.cut(world, &lost, &elsewhere, false, span_us),
                     Loss::Deaf => self.cut(world, &elsewhere, &lost, false, span_us),
                 }
