@@ -1,11 +1,14 @@
 """Trigger orders and their groups. Each test lists a market of its own, whose mark it moves."""
 
+import contextlib
 import json
 import secrets
 from typing import Any
 
 import ccxt
 import pytest
+import requests
+from hyperliquid.utils.signing import order_request_to_order_wire
 from hyperliquid.utils.types import Cloid
 from patience import until
 from venue import GTC, IOC, Link, now_ms, status, statuses, tidewater
@@ -170,3 +173,13 @@ def test_a_fired_stop_limit_is_listed_as_one(desk: Desk) -> None:
     desk.mark("99")
     until(lambda: desk.state(oid) == "triggered")
     assert [it["orderType"] for it in desk.open()] == ["Stop Limit"]
+
+
+def test_an_entry_gets_its_stop_though_the_client_hangs_up(desk: Desk) -> None:
+    link, asset = desk.link, desk.sdk.info.name_to_asset(desk.coin)
+    orders = [{**desk.entry(100, IOC), "sz": 0.1}, desk.exit("sl", 97, 0.1)]
+    action = {"type": "order", "orders": [order_request_to_order_wire(it, asset) for it in orders], "grouping": "na"}
+    for patience_ms in [2, 4, 6, 8, 12, 16, 24, 32, 64, 60_000]:
+        with contextlib.suppress(requests.ReadTimeout):
+            requests.post(f"{link.at(0)}/exchange", json=link.signed(action), timeout=(60, patience_ms / 1000))
+    until(lambda: len(desk.open()) >= len(link.info.user_fills(link.address)) > 0)

@@ -39,3 +39,4 @@
 | A book's snapshot was older than the ticker just before it | [book-older-than-a-ticker](book-older-than-a-ticker.md) |
 | The trading page said "may have run" for ever | [page-asked-again-for-ever](page-asked-again-for-ever.md) |
 | An SDK left a sound gateway because its own process had paused | [own-pause-blamed-on-the-gateway](own-pause-blamed-on-the-gateway.md) |
+| A Hyperliquid client that hung up got its entry without its stop | [hang-up-left-half-a-request](hang-up-left-half-a-request.md) |

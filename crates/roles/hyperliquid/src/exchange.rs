@@ -5,6 +5,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
 use tidewater_types::{Action, Effect, Rejection};
+use tokio_util::sync::CancellationToken;
 
 use crate::Address;
 use crate::accounts::Account;
@@ -22,20 +23,27 @@ use crate::turns::network;
 const DONE: &str = r#"{"status":"ok","response":{"type":"default"}}"#;
 
 impl Caller {
-    /// The JSON that answers `body`.
-    pub async fn exchange(&self, body: &str) -> Result<String> {
-        let link = self.link().await?;
+    /// The JSON that answers `body`. A request may take several messages, so once its signature is checked it is carried out
+    /// whole, even if its client hangs up.
+    pub async fn exchange(&self, body: String) -> Result<String> {
+        let (caller, hung_up) = (self.clone(), CancellationToken::new());
+        let _waiting = hung_up.clone().drop_guard();
+        let answer = tokio::spawn(async move { caller.carry_out(&body, &hung_up).await });
+        answer.await.unwrap_or_else(|_| Err(Failure::in_doubt()))
+    }
+
+    async fn carry_out(&self, body: &str, hung_up: &CancellationToken) -> Result<String> {
+        let link = hung_up.run_until_cancelled(self.link()).await.ok_or_else(Failure::unavailable)??;
         let (party, is_proven) =
             ((link.channel.identity.holder, network(self.address)), &self.connection().is_proven);
-        let checked = self
-            .service
-            .gates
-            .pass(party, is_proven, body.len(), authenticate(&link, body, &self.stopping))
-            .await;
+        let check =
+            self.service.gates.pass(party, is_proven, body.len(), authenticate(&link, body, &self.stopping));
+        let checked = hung_up.run_until_cancelled(check).await.ok_or_else(Failure::unavailable)?;
         let checked = match checked {
             Err(failure) if failure.is_final() => {
                 let search = Box::pin(of_former_agent(&link, body, &self.stopping, link.channel.now()));
-                Some(self.service.gates.search(party, search).await?.ok_or(failure)?)
+                let found = hung_up.run_until_cancelled(self.service.gates.search(party, search)).await;
+                Some(found.ok_or_else(Failure::unavailable)??.ok_or(failure)?)
             }
             checked => checked?,
         };

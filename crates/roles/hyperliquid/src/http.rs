@@ -33,7 +33,7 @@ pub fn router(service: Arc<Service>) -> Router {
             )
             .route(
                 &format!("{prefix}/exchange"),
-                post(async move |it: Caller, Body(body)| it.exchange(&body).await.map(json)),
+                post(async move |it: Caller, Body(body)| it.exchange(body).await.map(json)),
             )
             .route(&format!("{prefix}/ws"), get(socket::upgrade))
     };

@@ -212,7 +212,7 @@ async fn answer(caller: Caller, id: Value, Post { kind, payload }: Post) -> Vec<
     };
     let action = |payload: String| reply(format!(r#"{{"type":"action","payload":{payload}}}"#));
     match kind {
-        PostKind::Action => match caller.exchange(payload.get()).await {
+        PostKind::Action => match caller.exchange(payload.get().to_owned()).await {
             Ok(done) => vec![action(done)],
             // ccxt takes any failed post for one that was turned down, and only the `error` channel for "unknown".
             Err(failure) if failure.is_in_doubt() => {
