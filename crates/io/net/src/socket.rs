@@ -10,9 +10,17 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 /// How long a peer may leave data or probes unacknowledged before its link is dropped.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
-/// An option of Linux 6.15 and later, and the least that it can be.
+/// Options of Linux 6.15 and later.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+const TCP_RTO_MIN_US: libc::c_int = 45;
+const TCP_DELACK_MAX_US: libc::c_int = 46;
+/// TCP doubles its wait after each retransmission, so a link could stay silent after a cut for as long again. Linux allows
+/// no lower limit.
 const LONGEST_RETRANSMISSION_MS: libc::c_int = 1_000;
+/// By default, a lost packet with none behind it is sent again after a round trip and 200 ms, and no seal waits that long.
+/// Linux allows no less than two ticks, which may be 10 ms each.
+const LEAST_RETRANSMISSION_US: libc::c_int = 30_000;
+const LONGEST_ACK_DELAY_US: libc::c_int = 20_000;
 
 /// Listens with room for a storm of reconnections. A restarted node gets its port back at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -41,23 +49,18 @@ pub(crate) fn detect_silence(socket: &TcpStream) -> io::Result<()> {
     let (socket, second) = (SockRef::from(socket), Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(2 * second).with_interval(second))?;
     // An older kernel refuses, and its links are only slower to come back.
-    _ = limit_backoff(&socket);
+    _ = set_option(&socket, TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_MS);
+    _ = set_option(&socket, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_US);
+    _ = set_option(&socket, TCP_DELACK_MAX_US, LONGEST_ACK_DELAY_US);
     socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))
 }
 
-/// TCP doubles its wait after each retransmission, so a link could stay silent after a cut for as long again.
 #[allow(unsafe_code)]
-fn limit_backoff(socket: &Socket) -> io::Result<()> {
-    let (limit_ms, length) = (LONGEST_RETRANSMISSION_MS, size_of::<libc::c_int>() as libc::socklen_t);
-    // SAFETY: the kernel reads `length` bytes of `limit_ms`, and only during the call.
+fn set_option(socket: &Socket, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let length = size_of::<libc::c_int>() as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes of `value`, and only during the call.
     let result = unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            TCP_RTO_MAX_MS,
-            (&raw const limit_ms).cast(),
-            length,
-        )
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), length)
     };
     Ok(nix::errno::Errno::result(result).map(drop)?)
 }
@@ -91,6 +94,24 @@ mod tests {
     }
 
     #[test]
+    fn a_lost_packet_is_sent_again_sooner_than_a_seal_gives_up_wherever_the_kernel_allows() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        detect_silence(&near).unwrap();
+        near.set_nodelay(true).unwrap();
+        let (mut far, _) = listener.accept().unwrap();
+        far.set_nodelay(true).unwrap();
+        for _ in 0..200 {
+            near.write_all(b"?").unwrap();
+            std::io::Read::read_exact(&mut far, &mut [0]).unwrap();
+            far.write_all(b"!").unwrap();
+        }
+        let libc::tcp_info { tcpi_rto, tcpi_rtt, tcpi_rttvar, .. } = tcp_info(&near);
+        let has_the_option = Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists();
+        assert!(tcpi_rto < tcpi_rtt + 4 * tcpi_rttvar + 80_000 || !has_the_option, "{tcpi_rto} us");
+    }
+
+    #[test]
     fn a_link_that_is_cut_is_tried_every_second_wherever_the_kernel_allows() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -99,7 +120,7 @@ mod tests {
         let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
         SockRef::from(&far).attach_filter(&[drop_all]).unwrap();
         near.write_all(b"lost").unwrap();
-        while tcp_info(&near).tcpi_backoff < 3 && near.take_error().unwrap().is_none() {
+        while tcp_info(&near).tcpi_backoff < 6 && near.take_error().unwrap().is_none() {
             std::thread::sleep(Duration::from_millis(20));
         }
         let has_the_option = Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists();
