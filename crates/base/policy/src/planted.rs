@@ -92,17 +92,35 @@ impl Bug {
 }
 
 thread_local!(static REFUSE_ONE_IN: Cell<u64> = const { Cell::new(0) });
+thread_local!(static REFUSES_COPIES: Cell<bool> = const { Cell::new(false) });
 
 /// Makes every engine on this thread refuse one attempt in so many, whatever its holder's share. 0 ends that. It is no
 /// bug: nothing but `wrongly_throttled` may break. Such a refusal names a rate of 0.
 pub fn refuse_at_random(one_in: u64) {
     REFUSE_ONE_IN.set(one_in);
+    REFUSES_COPIES.set(false);
+}
+
+/// The same for whole copies. One that ran only at a second attempt was over its share and may be late, which no client's
+/// record shows. So a gateway's attempts at a key all get one verdict, and cancels are spared, since it sends those until
+/// they run if their refusal comes too late to be told.
+pub fn refuse_copies_at_random(one_in: u64) {
+    REFUSE_ONE_IN.set(one_in);
+    REFUSES_COPIES.set(true);
 }
 
 /// It depends on nothing else, so all replicas and replays agree.
 #[inline(always)]
 pub fn refuses_at_random(key: Key, serial: u32, class: Class) -> bool {
     let mix = |bits: u64| (bits ^ bits >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let draw = || mix(mix(key.as_u128() as u64) ^ u64::from(serial) << 2 ^ class as u64) >> 32;
-    cfg!(debug_assertions) && REFUSE_ONE_IN.get() > 0 && draw() % REFUSE_ONE_IN.get() == 0
+    let draw =
+        |serial: u32| mix(mix(mix(key.as_u128() as u64) ^ u64::from(serial) << 2 ^ class as u64)) >> 32;
+    if !cfg!(debug_assertions) || REFUSE_ONE_IN.get() == 0 {
+        false
+    } else if REFUSES_COPIES.get() {
+        // Each gateway counts its serials from a random start.
+        matches!(class, Class::Make | Class::Take) && draw(serial >> 16) % REFUSE_ONE_IN.get() == 0
+    } else {
+        draw(serial) % REFUSE_ONE_IN.get() == 0
+    }
 }

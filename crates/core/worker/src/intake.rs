@@ -13,6 +13,7 @@ use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, SenderId, 
 use crate::author::Author;
 use crate::delayed_retries::DelayedRetries;
 use crate::filter::DuplicateFilter;
+use crate::second_attempts::SecondAttempts;
 use crate::watermark::Arrivals;
 
 /// Trials use no share, so this bounds them: enough for hundreds of gateways at once.
@@ -28,6 +29,7 @@ pub struct Intake {
     /// Copies that this worker passed on, and the engine refused.
     pub refused: u64,
     pub delayed_retries: DelayedRetries,
+    second_attempts: SecondAttempts,
     trials: Bucket,
     scratch: Vec<u8>,
 }
@@ -43,6 +45,7 @@ impl Intake {
             duplicates: 0,
             refused: 0,
             delayed_retries: DelayedRetries::new(layout, replica),
+            second_attempts: SecondAttempts::default(),
             trials: Bucket::default(),
             scratch: Vec::new(),
         }
@@ -76,6 +79,12 @@ impl Intake {
         }
         let print = self.filter.print(entry.key, &self.scratch);
         if !copy.insist && self.filter.turns_away(entry.key, print) {
+            if self.second_attempts.allow(now_us, copy.holder, self.scratch.len() as u64) {
+                Routed::rewrite(&mut self.scratch, Attempt { is_repeat: true, ..attempt });
+                self.filter.insert(entry.key, print, false);
+                self.authors[kind as usize].push(&self.scratch, entry.action.cost());
+                return Ok(());
+            }
             self.duplicates += 1;
             return Err(Decline::Duplicate);
         }
@@ -134,6 +143,7 @@ impl Intake {
         }
         let removed = self.filter.remove(refused.sender, refused.key);
         self.admission.note_refused(now_us, refused, removed.is_own);
+        self.second_attempts.note_refused(now_us, refused.holder);
         self.refused += u64::from(removed.is_own);
         removed.has_turned_away.then_some((refused.sender, refused.key))
     }

@@ -13,6 +13,7 @@ mod health;
 mod intake;
 mod missing_batches;
 mod repair;
+mod second_attempts;
 mod settings;
 mod watermark;
 mod worker;

@@ -365,7 +365,10 @@ fn a_refused_attempt_turns_no_retry_away_and_frees_those_that_it_did() {
             _ => Vec::new(),
         };
         assert_eq!(freed, Vec::from_iter((number == 2).then(|| (SenderId(2), cancel(2).key))));
-        assert_eq!([(); 2].map(|()| is_duplicate(worker, number)), [false, true]);
+        // Its retries are turned away again once they have used up their second attempts.
+        assert!(!is_duplicate(worker, number));
+        let second_attempts = (0..1_000).take_while(|_| !is_duplicate(worker, number)).count();
+        assert!(if number == 1 { 1..200 } else { 0..1 }.contains(&second_attempts), "{second_attempts}");
     }
 }
 

@@ -1,5 +1,5 @@
 use tidewater_check::Promise;
-use tidewater_policy::planted::refuse_at_random;
+use tidewater_policy::planted::{refuse_at_random, refuse_copies_at_random};
 use tidewater_sim::{Ambush, Coverage, Outcome, run, run_ambush, run_history, run_many, run_many_of};
 
 #[test]
@@ -207,7 +207,22 @@ fn the_engines_refusals_make_hardly_anything_late_on_quick_links() {
     });
 }
 
-/// The retry waits for its original's commit, and then for its own.
+/// A few seem late, since a copy that was refused while in doubt is given a later copy's outcome.
+#[test]
+fn hardly_any_retry_behind_an_order_that_is_then_refused_is_late_on_slow_links() {
+    let (mut late, story) = (0, |seed| {
+        refuse_copies_at_random(2);
+        run_ambush(Ambush::SlowTheLinks, seed)
+    });
+    run_many_of(story, 0..4, |outcome| {
+        late += late_within(150, &outcome);
+        true
+    });
+    assert!(late <= 12, "{late} were late");
+}
+
+/// A retry waits for two commits until its holder's first refusal is known. So does a cancel that is sent again, since
+/// its refusal came too late to be told.
 #[test]
 #[should_panic(expected = "retries were late")]
 fn known_issue_a_retry_behind_a_copy_that_is_then_refused_is_in_time_on_slow_links() {
@@ -216,7 +231,7 @@ fn known_issue_a_retry_behind_a_copy_that_is_then_refused_is_in_time_on_slow_lin
         run_ambush(Ambush::SlowTheLinks, seed)
     });
     run_many_of(story, 0..12, |outcome| {
-        late += late_within(250, &outcome);
+        late += late_within(150, &outcome);
         true
     });
     assert_eq!(late, 0, "retries were late");
