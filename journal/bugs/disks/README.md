@@ -9,3 +9,6 @@
 | An old snapshot that failed one read was given up | [old-snapshot-was-given-up](old-snapshot-was-given-up.md) |
 | One client's empty pages could take the executor's whole thread | [empty-page-cost-nothing](empty-page-cost-nothing.md) |
 | The index of liquidation prices kept the memory of every market's peak | [liquidation-index-kept-its-peak](liquidation-index-kept-its-peak.md) |
+| A start that could not read the hashes that it had served forgot them | [unread-hashes-were-forgotten](unread-hashes-were-forgotten.md) |
+| A read that failed as an epoch began cost true blocks, or left undone ones counted | [epoch-began-on-failed-reads](epoch-began-on-failed-reads.md) |
+| An undone file that could not be read was set aside as an empty one | [undone-file-was-emptied](undone-file-was-emptied.md) |

@@ -19,10 +19,10 @@ use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::epochs::{Forks, Reclaim, SetAside};
-use crate::given_hashes::{GivenHashes, Served};
+use crate::given_hashes::GivenHashes;
 use crate::history::{Backlog, History};
 use crate::indexers::{CURRENT_BLOCKS, Indexers};
-use crate::queue::{self, Borrowed, Conditions, Event, Inbox, Queue, Report};
+use crate::queue::{self, Borrowed, Conditions, Event, Inbox, Queue, Report, Request};
 use crate::reader::ArchiveReader;
 use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
 use crate::snapshot::{Download, Name, SnapshotServer, Snapshots};
@@ -48,7 +48,6 @@ pub struct Start {
     pub runner: Runner,
     /// Whether that is on the disk.
     pub is_stored: bool,
-    pub served: Served,
     pub low_disks: LowDisks,
     pub queue: Queue,
 }
@@ -63,6 +62,9 @@ enum Stage {
 pub struct Archivist {
     stage: Stage,
     inbox: Inbox,
+    /// The next request, which begins an epoch and waits for the disk to show what that undid.
+    put_off: Option<Request>,
+    undoings: Attempts,
     /// For [`Self::hand_back`].
     events: Vec<Event>,
     out: Outbox,
@@ -127,6 +129,8 @@ impl Archivist {
         let archivist = Self {
             stage: Stage::Starting(tail, join_tail(disk.files(), &listing, runner.anchor.height)?),
             inbox,
+            put_off: None,
+            undoings: Attempts::default(),
             events: Vec::new(),
             out: Outbox::default(),
             reported: Report { is_disk_low: low_disks.archive, ..Report::default() },
@@ -136,7 +140,7 @@ impl Archivist {
             surveys_later,
             surveying: None,
             surveys: Attempts::default(),
-            given: GivenHashes::open(&*disk),
+            given: GivenHashes::new(&*disk),
             snapshots,
             reclaim: Reclaim::default(),
             repairs: Repairs::new(peers.clone()),
@@ -157,8 +161,8 @@ impl Archivist {
             conditions: Conditions { low_workers: low_disks.workers, ..Conditions::default() },
             links: Links::new(),
         };
-        let (is_stored, served) = (archivist.snapshots.newest().is_some(), archivist.given.served());
-        Ok((archivist, Start { runner, is_stored, served, low_disks, queue }))
+        let is_stored = archivist.snapshots.newest().is_some();
+        Ok((archivist, Start { runner, is_stored, low_disks, queue }))
     }
 
     /// Fails if the newest snapshot is of a rival of the history that this node is `known` to be in.
@@ -259,22 +263,28 @@ impl Archivist {
             }
             self.history.inherit_tail(&std::mem::take(tail));
             self.survey(now_us)?;
-            if self.history.is_partial && !self.surveys_later {
+            self.events.extend(self.given.read(now_us).map(Event::Served));
+            if self.history.is_partial && !self.surveys_later || !self.given.is_read() {
                 return Ok(Some(now_us + TICK_US));
             }
             self.events.push(Event::Holds(self.history.archive().numbers()));
             self.stage = Stage::Running;
         }
         self.survey(now_us)?;
-        while let Some(request) = self.inbox.next_request() {
-            self.handle(request, now_us)?;
+        while let Some(request) = self.put_off.take().or_else(|| self.inbox.next_request()) {
+            if !self.make_way_for(&request, now_us)? {
+                self.put_off = Some(request);
+                break;
+            }
+            self.handle(request, now_us);
         }
         if let Stage::Closing = self.stage {
             self.conditions =
                 Conditions { low_workers: self.conditions.low_workers, ..Conditions::default() };
             self.history.flush(&mut *self.disk);
             self.write(now_us)?;
-            return Ok((!self.history.writer.is_idle()).then_some(now_us + TICK_US));
+            let has_more = self.put_off.is_some() || !self.history.writer.is_idle();
+            return Ok(has_more.then_some(now_us + TICK_US));
         }
         let again_us = [self.write(now_us)?, self.repair(now_us)?, self.borrow(now_us), self.serve(now_us)];
         self.report(now_us);
@@ -297,24 +307,13 @@ impl Archivist {
             }
         }
         match survey.transpose()? {
-            Some(survey) if survey.has_read_all || self.surveys.are_spent(now_us) => self.end_survey(survey),
+            Some(survey) if survey.has_read_all || self.surveys.are_spent(now_us) => {
+                self.reclaim.unproven = survey.apply(&mut self.history, &mut self.snapshots).into();
+            }
             Some(_) => self.surveys.note_failure(now_us),
             None => {}
         }
         Ok(())
-    }
-
-    /// For what cannot go on while the catalog is partial.
-    fn survey_now(&mut self) -> io::Result<()> {
-        if self.history.is_partial {
-            self.end_survey(self.surveyor.survey()?);
-        }
-        Ok(())
-    }
-
-    fn end_survey(&mut self, survey: Survey) {
-        self.surveying = None;
-        self.reclaim.unproven = survey.apply(&mut self.history, &mut self.snapshots).into();
     }
 
     fn is_stalled(&self, now_us: Micros) -> bool {
@@ -358,7 +357,7 @@ impl Archivist {
 
     /// Gets back what is missing or damaged, as far as trading leaves room for that.
     fn repair(&mut self, now_us: Micros) -> io::Result<Micros> {
-        if self.history.is_partial {
+        if self.history.is_partial || self.put_off.is_some() {
             return Ok(Micros::MAX);
         }
         let headroom = match self.conditions.is_caught_up {

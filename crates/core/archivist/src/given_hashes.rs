@@ -4,16 +4,19 @@
 //! it. The archive has the headers up to about the newest snapshot, and the file `hashes` has those since.
 //!
 //! That file is a ring of sectors. Each holds, in Borsh, a list of heights with the first 8 bytes of their headers'
-//! hashes, and ends with its CRC-32. It is only ever evidence: a sector that is lost or damaged says nothing. No block
-//! waits for it, so it may lack the last tenth of a second before a crash.
+//! hashes, and ends with its CRC-32. It is only ever evidence: a sector that is lost or damaged says nothing. A start waits
+//! for one that cannot be read, until that counts as a bad sector. No block waits for a write, so the file may lack the last
+//! tenth of a second before a crash.
 
 use std::collections::BTreeSet;
 use std::io;
 
 use borsh::BorshDeserialize;
 use tidewater_types::block::BlockHeader;
-use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
+use tidewater_types::disk::{Disk, Files, SECTOR_BYTES, Ticket};
 use tidewater_types::{Height, Micros, codec};
+
+use crate::watched::{Attempts, Watched};
 
 const FILE: &str = "hashes";
 const PER_SECTOR: usize = 255;
@@ -27,6 +30,8 @@ type Slot = (Height, [u8; 8]);
 pub struct GivenHashes {
     disk: Box<dyn Disk>,
     slots: Vec<Slot>,
+    /// `None` once the file has been read.
+    reads: Option<Attempts>,
     has_file: bool,
     unwritten: BTreeSet<usize>,
     /// The last write, and when the next may start.
@@ -34,20 +39,45 @@ pub struct GivenHashes {
 }
 
 impl GivenHashes {
-    pub fn open(disk: &dyn Disk) -> Self {
-        let file = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
-        let mut slots = vec![Slot::default(); SECTORS * PER_SECTOR];
-        for (slots, sector) in slots.chunks_mut(PER_SECTOR).zip(file.chunks_exact(SECTOR_BYTES)) {
-            if let Some(read) = decode(sector) {
-                slots.copy_from_slice(&read);
-            }
+    pub fn new(disk: &dyn Disk) -> Self {
+        Self {
+            disk: disk.second_queue(),
+            slots: vec![Slot::default(); SECTORS * PER_SECTOR],
+            reads: Some(Attempts::default()),
+            has_file: true,
+            unwritten: BTreeSet::new(),
+            written: (0, 0),
         }
-        let has_file = file.len() == SECTORS * SECTOR_BYTES;
-        Self { disk: disk.second_queue(), slots, has_file, unwritten: BTreeSet::new(), written: (0, 0) }
     }
 
-    pub fn served(&self) -> Served {
-        Served(self.slots.clone())
+    pub fn is_read(&self) -> bool {
+        self.reads.is_none()
+    }
+
+    /// Tries to read the file, if that is due. It gives the hashes once, and must have before any is noted.
+    pub fn read(&mut self, now_us: Micros) -> Option<Served> {
+        let reads = self.reads.as_mut().filter(|reads| reads.is_due(now_us))?;
+        let mut has_failed = false;
+        for (offset, slots) in (0..).step_by(SECTOR_BYTES).zip(self.slots.chunks_mut(PER_SECTOR)) {
+            let files = Watched::new(self.disk.files());
+            match files.read(FILE, offset, SECTOR_BYTES) {
+                Ok(sector) if sector.len() == SECTOR_BYTES => {
+                    decode(&sector).inspect(|read| slots.copy_from_slice(read));
+                }
+                _ if files.has_failed() => has_failed = true,
+                _ => self.has_file = false,
+            }
+        }
+        if has_failed && !reads.are_spent(now_us) {
+            reads.note_failure(now_us);
+            return None;
+        }
+        // A new file takes the place of one with a bad sector.
+        if has_failed {
+            (self.has_file, self.unwritten) = (false, (0..SECTORS).collect());
+        }
+        self.reads = None;
+        Some(Served(self.slots.clone()))
     }
 
     pub fn note(&mut self, header: &BlockHeader) {
@@ -76,12 +106,13 @@ impl GivenHashes {
 }
 
 /// The hashes that this node gave out before it restarted.
+#[derive(Default)]
 pub struct Served(Vec<Slot>);
 
 impl Served {
     pub fn contradicts(&self, header: &BlockHeader) -> bool {
-        let served = self.0[place_of(header.height)];
-        served.0 == header.height && served != slot_of(header)
+        let served = self.0.get(place_of(header.height));
+        served.is_some_and(|&it| it.0 == header.height && it != slot_of(header))
     }
 }
 

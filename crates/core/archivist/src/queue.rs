@@ -25,6 +25,7 @@ use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Height, Key, Micros, NodeId, SenderId};
 
+use crate::given_hashes::Served;
 use crate::{Downloaded, Forks, Item, Loaded, Question};
 
 const MOST_BLOCK_BYTES: usize = 256 << 20;
@@ -96,6 +97,8 @@ pub enum Event {
     Report(Report),
     /// For the executor's links.
     Send(Outbox),
+    /// It comes once, before the first [`Self::Holds`].
+    Served(Served),
     /// The numbers of the archived blocks. It comes once the folder is in order after a start, and after each jump.
     Holds(Ranges),
     Recalled(Vec<Recalled>),

@@ -21,7 +21,7 @@ pub struct Attempts {
 impl Attempts {
     pub fn note_failure(&mut self, now_us: Micros) {
         if self.since_us.is_none() {
-            tracing::warn!("a file cannot be read that may show which blocks a restore undid; trying again");
+            tracing::warn!("a file cannot be read that may show which blocks are true; trying again");
         }
         (self.since_us, self.due_us) = (self.since_us.or(Some(now_us)), now_us + AGAIN_US);
     }

@@ -116,7 +116,7 @@ impl Executor {
             }
             Role::Follower { upstreams } => upstreams.clone(),
         };
-        let (archivist, Start { runner, is_stored, served, low_disks, queue }) =
+        let (archivist, Start { runner, is_stored, low_disks, queue }) =
             Archivist::open(disk, &layout, genesis, retention, peers)?;
         let replica = match role {
             Role::Replica(replica) => Some(replica),
@@ -138,7 +138,7 @@ impl Executor {
             queue,
             report: Report { is_disk_low: low_disks.archive, ..Report::default() },
             conditions: Conditions::default(),
-            reruns: Reruns::new(served),
+            reruns: Reruns::default(),
             schedule: Schedule::new(every_ms, offset_ms, is_stored.then_some(&runner.anchor)),
             catch_up: None,
             replica,
@@ -344,6 +344,7 @@ impl Executor {
                     (self.report, self.schedule.stored) = (report, report.snapshots_stored)
                 }
                 Event::Send(commands) => out.0.extend(commands.0),
+                Event::Served(served) => self.reruns.served = served,
                 Event::Holds(numbers) => self.reruns.archived = Some(numbers),
                 Event::Recalled(recalled) => self.reruns.recall(recalled),
                 Event::Loaded(Loaded::Block(height, block)) => self.block_streams.loaded(height, block),

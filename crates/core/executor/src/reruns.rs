@@ -12,8 +12,9 @@ use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::machine::Halt;
 use tidewater_types::seal::Rules;
 
+#[derive(Default)]
 pub struct Reruns {
-    served: Served,
+    pub served: Served,
     /// The numbers of the archived blocks. `None` from a start or a jump until the archivist has said.
     pub archived: Option<Ranges>,
     /// Of the next blocks.
@@ -22,10 +23,6 @@ pub struct Reruns {
 }
 
 impl Reruns {
-    pub fn new(served: Served) -> Self {
-        Self { served, archived: None, recalled: VecDeque::new(), has_asked: false }
-    }
-
     /// Whether the block of this `number` may be sealed. If not, the archivist is looking for what it has of that.
     pub fn is_ready_for(&mut self, number: u64, rules: Rules, queue: &mut Queue) -> bool {
         while self.recalled.pop_front_if(|it| it.number < number).is_some() {}

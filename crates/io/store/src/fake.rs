@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_archive::to_shelve;
+use tidewater_archive::{Piece, to_shelve};
 use tidewater_types::disk::{Disk, Files, Producer, Space, Task, Ticket};
 
 const SEGMENT_BYTES: u64 = 64 << 10;
@@ -264,6 +264,7 @@ impl Folder {
                 self.files.insert(name, bytes);
             }
             Request::Remove => drop(self.files.remove(&name)),
+            Request::Rename(_) if Piece::parse(&name).is_some() && !self.files.contains_key(&name) => {}
             Request::Rename(new_name) => {
                 let file = self.files.remove(&name).ok_or(io::ErrorKind::NotFound)?;
                 self.files.insert(new_name, file);

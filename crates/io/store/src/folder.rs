@@ -73,7 +73,7 @@ impl Folder {
 }
 
 /// Another queue may remove a file at any time.
-fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     result
         .map(Some)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })

@@ -15,7 +15,7 @@ use nix::fcntl::posix_fadvise;
 use tidewater_archive::Piece;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
-use crate::folder::{Folder, PARTIAL_SUFFIX, shelved};
+use crate::folder::{Folder, PARTIAL_SUFFIX, shelved, unless_gone};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
@@ -296,7 +296,7 @@ impl Writer {
                 let new_path = self.folder.join(new_name);
                 let parent = new_path.parent().unwrap_or(&self.folder);
                 fs::create_dir_all(parent)?;
-                fs::rename(path, &new_path)?;
+                self.rename(path, &new_path)?;
                 File::open(parent)?.sync_all()?;
                 File::open(&self.folder)?.sync_all()
             }
@@ -320,6 +320,15 @@ impl Writer {
         file.into_inner()?.file.sync_all()?;
         fs::rename(partial, path)?;
         File::open(&self.folder)?.sync_all()
+    }
+
+    /// A piece may be on its shelf, or another queue may have removed it.
+    fn rename(&self, path: &Path, new_path: &Path) -> io::Result<()> {
+        match path.file_name().and_then(|name| shelved(name.to_str()?)) {
+            None => fs::rename(path, new_path),
+            Some(_) if unless_gone(fs::rename(path, new_path))?.is_some() => Ok(()),
+            Some(shelved) => unless_gone(fs::rename(self.folder.join(shelved), new_path)).map(drop),
+        }
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {

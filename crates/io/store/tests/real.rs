@@ -104,4 +104,9 @@ fn shelved_pieces_are_listed_read_replaced_and_removed_under_their_names() {
         assert_eq!(folder.read(&name(7), 0, 9).unwrap(), b"anew");
         folder.shelve();
     }
+
+    let mut disk = RealDisk::open(scratch.path(), Arc::new(|| {})).unwrap();
+    [9, 10, 799].into_iter().for_each(|at| _ = disk.rename(&name(at), &format!("undone-{at}")));
+    drop(disk);
+    assert_eq!(folder.list().unwrap()[796..], [("undone-10".into(), 2), ("undone-799".into(), 3)]);
 }

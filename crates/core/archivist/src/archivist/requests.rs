@@ -13,18 +13,36 @@ use super::Archivist;
 use crate::queue::{Borrowed, Errand, Event, Recalled, Request};
 use crate::repair;
 use crate::snapshot::{self, SnapshotServer};
+use crate::watched::Attempts;
 
 const BLOCKS_PER_RECALL: u64 = 64;
 
 impl Archivist {
-    pub(super) fn handle(&mut self, request: Request, now_us: Micros) -> io::Result<()> {
-        if let Request::Epoch { first: height, .. }
-        | Request::Jumped { header: BlockHeader { height, .. }, .. } = request
-            && height.epoch() > self.newest.height.epoch()
-        {
+    /// Takes out of the archive what the epoch that `request` begins has undone. Says whether it may be handled now.
+    pub(super) fn make_way_for(&mut self, request: &Request, now_us: Micros) -> io::Result<bool> {
+        match *request {
             // The survey judges pieces by the epoch that the node started in.
-            self.survey_now()?;
+            Request::Epoch { first: height, .. }
+            | Request::Jumped { header: BlockHeader { height, .. }, .. }
+                if self.history.is_partial =>
+            {
+                Ok(height.epoch() <= self.newest.height.epoch())
+            }
+            Request::Epoch { .. } if !self.undoings.is_due(now_us) => Ok(false),
+            Request::Epoch { first, retired_until, .. } => {
+                let is_last = self.undoings.are_spent(now_us);
+                let has_begun = self.history.begin_epoch(&mut *self.disk, first, retired_until, is_last)?;
+                match has_begun {
+                    true => self.undoings = Attempts::default(),
+                    false => self.undoings.note_failure(now_us),
+                }
+                Ok(has_begun)
+            }
+            _ => Ok(true),
         }
+    }
+
+    pub(super) fn handle(&mut self, request: Request, now_us: Micros) {
         let (history, disk) = (&mut self.history, &mut *self.disk);
         match request {
             Request::Block(sealed) => {
@@ -47,10 +65,7 @@ impl Archivist {
                 self.indexers.iter_mut().for_each(|indexers| indexers.note_block(&header));
                 history.push(disk, *sealed, now_us);
             }
-            Request::Epoch { first, retired_until, forks } => {
-                history.forks = forks;
-                history.begin_epoch(disk, first, retired_until)?;
-            }
+            Request::Epoch { forks, .. } => history.forks = forks,
             Request::Snapshot(anchor, state) => {
                 assert_eq!(
                     anchor.height, self.newest.height,
@@ -103,7 +118,6 @@ impl Archivist {
             Request::LoadReplay(height) => self.reader.load_replay(height),
             Request::Errand(errand) => self.run_errand(errand, now_us),
         }
-        Ok(())
     }
 
     fn run_errand(&mut self, errand: Errand, now_us: Micros) {

@@ -10,9 +10,8 @@
 //! *unproven* files are left where they are, and not counted, unless a folder that was set aside shows them to be true.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use tidewater_archive::{Archive, Kind, Piece, cut};
 use tidewater_types::block::BlockHeader;
@@ -180,13 +179,8 @@ impl Undone {
         self.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
         for name in self.snapshots.iter().map(|name| name.file()).chain(pieces.map(|piece| piece.name())) {
             tracing::warn!(name, "setting aside a file of a history that was undone");
-            let (files, from, (read, content)) = (history.background.files(), name.clone(), mpsc::channel());
-            history.background.run(Box::new(move || _ = read.send(files.read(&from, 0, usize::MAX))));
-            // One that cannot be read must not stop the node.
-            let write = move |copy: &mut dyn Write| {
-                copy.write_all(&content.try_recv().ok().and_then(Result::ok).unwrap_or_default())
-            };
-            history.background.put(&format!("undone-{name}"), Box::new(write));
+            history.background.rename(&name, &format!("undone-{name}"));
+            // A shelf may have an older file of that name.
             history.background.remove(&name);
         }
     }

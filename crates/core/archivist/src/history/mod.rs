@@ -33,7 +33,7 @@ mod unindexed;
 mod view;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
@@ -56,6 +56,7 @@ pub use self::view::View;
 pub use self::writer::Backlog;
 use self::writer::Writer;
 use crate::epochs::Forks;
+use crate::watched::Watched;
 
 /// Further reports are dropped, and made again by the next reader.
 const MOST_DAMAGE_REPORTS: usize = 64;
@@ -234,35 +235,47 @@ impl History {
 
     /// Call at the first block of an epoch, before it is pushed. A forced start may have undone blocks that are
     /// archived here. They go, with the fates from `retired_until` on, before `disk` takes any of the new epoch.
-    pub fn begin_epoch(&mut self, disk: &mut dyn Disk, first: Height, retired_until: u64) -> io::Result<()> {
-        self.undo_mark(first);
-        self.writer.tail.undo_from(first.number());
-        let (archive, end) = (self.archive(), first.number());
-        let Some(next) = archive.numbers().overlapping(end..u64::MAX).next().map(|run| run.start.max(end))
-        else {
-            return Ok(());
-        };
-        let archived = archive.any_header(next).map_err(io::Error::other)?;
-        if archived.is_none_or(|header| header.height.epoch() >= first.epoch()) {
-            return Ok(());
+    ///
+    /// If a read fails it does nothing and returns false, unless this `is_last` attempt must do without that.
+    pub fn begin_epoch(
+        &mut self,
+        disk: &mut dyn Disk,
+        first: Height,
+        retired_until: u64,
+        is_last: bool,
+    ) -> io::Result<bool> {
+        let (files, end) = (Watched::new(disk.files()), first.number());
+        let archive = Archive { files: files.clone(), catalog: self.local.sound.clone() };
+        let later = [Kind::Input, Kind::Records]
+            .into_iter()
+            .flat_map(|kind| archive.catalog.reaching_into(Piece::new(kind, end..u64::MAX)));
+        // A damaged piece shows nothing, so the next is asked.
+        let numbers = BTreeSet::from_iter(later.map(|(piece, _)| piece.start.max(end)));
+        let next = numbers.into_iter().find_map(|number| archive.any_header(number).ok().flatten());
+        let mut undone = Vec::new();
+        if next.is_some_and(|header| header.height.epoch() < first.epoch()) {
+            undone.extend(disk.list()?.into_iter().filter_map(|(name, _)| Piece::parse(&name)));
+            undone.retain(|piece| piece.end > if piece.kind == Kind::Fates { retired_until } else { end });
         }
-        tracing::warn!(%first, "removing the archived blocks that the new epoch has undone");
-        let pieces = disk.list()?.into_iter().filter_map(|(name, _)| Piece::parse(&name));
-        for piece in
-            pieces.filter(|piece| piece.end > if piece.kind == Kind::Fates { retired_until } else { end })
-        {
-            if piece.kind != Kind::Fates
-                && piece.start < end
-                && let Ok((shorter, file)) = cut(&*archive.files, piece, end)
-            {
-                self.writer.input.start_file(disk, shorter, file);
-            }
+        let across = undone.iter().filter(|piece| piece.kind != Kind::Fates && piece.start < end);
+        let starts = Vec::from_iter(across.filter_map(|&piece| cut(&*files, piece, end).ok()));
+        if files.has_failed() && !is_last {
+            return Ok(false);
+        }
+
+        self.undo_mark(first);
+        self.writer.tail.undo_from(end);
+        starts.into_iter().for_each(|(piece, file)| self.writer.input.start_file(disk, piece, file));
+        if !undone.is_empty() {
+            tracing::warn!(%first, "removing the archived blocks that the new epoch has undone");
+            self.note_loss();
+        }
+        for piece in undone {
             self.local.sound.remove(piece);
             self.local.damaged.remove(piece);
             disk.remove(&piece.name());
         }
-        self.note_loss();
-        Ok(())
+        Ok(true)
     }
 
     /// Stores the records and fates that a replay has made again.

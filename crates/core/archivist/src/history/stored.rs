@@ -160,15 +160,17 @@ impl History {
         self.local.sound.held(kind) | self.local.damaged.held(kind)
     }
 
-    /// The first block and the first fate that stay while there is room, so that a retry does not need the store.
-    fn start_of_recent_past(&self, newest: u64) -> (u64, u64) {
+    /// The first block and the first fate that stay while there is room, so that a retry does not need the store. `None`
+    /// if that block cannot be read just now.
+    fn start_of_recent_past(&self, newest: u64) -> Option<(u64, u64)> {
         let StoredPast { cache, mark, lacks_room, .. } = &self.stored;
         let kept =
             cache.as_ref().filter(|_| !lacks_room).map_or(0, |(_, span_blocks)| span_blocks / RECENT_PARTS);
         let number = newest.saturating_sub(kept).min(mark.number());
-        let header = (number < mark.number()).then(|| self.archived_header(number)).flatten();
+        let is_held = number < mark.number() && self.archive().numbers().contains(&number);
+        let header = if is_held { Some(self.archived_header(number)?) } else { None };
         let shifted = mark.fates_end - mark.fates_end % shift(1);
-        (number, header.map_or(u64::MAX, |it| shifted + it.time.saturating_sub(SETTLED_MS)))
+        Some((number, header.map_or(u64::MAX, |it| shifted + it.time.saturating_sub(SETTLED_MS))))
     }
 
     /// Removes the pieces that lie within what is `confirmed` to be in the store. It keeps the blocks after the number
@@ -182,7 +184,7 @@ impl History {
         {
             return;
         }
-        let (blocks_end, fates_end) = self.start_of_recent_past(newest);
+        let Some((blocks_end, fates_end)) = self.start_of_recent_past(newest) else { return };
         // Records rest on their input.
         for kind in [Kind::Fates, Kind::Records, Kind::Input] {
             let end = if kind == Kind::Fates { fates_end } else { blocks_end.min(restart + 1) };

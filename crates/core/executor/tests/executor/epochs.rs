@@ -175,8 +175,8 @@ fn an_archive_that_was_long_away_takes_back_what_a_restore_did_not_undo_and_no_m
     assert!(matches!(world.fate(ARCHIVE, undone), Fate::TooOld | Fate::NeverRan));
 }
 
-#[test]
-fn blocks_that_a_forced_start_undid_leave_a_survivors_archive() {
+/// A forced start has undone blocks that the disk had archived.
+fn survivor_of_a_forced_start() -> (World, FakeDisk) {
     let mut world = World::with_venue(1, frequent());
     world.trade_ms(2_500, 1);
     let (older, index) = back_up(&mut world);
@@ -188,9 +188,36 @@ fn blocks_that_a_forced_start_undid_leave_a_survivors_archive() {
         store(&disk, &name, older.read(&name, 0, usize::MAX).unwrap());
     }
     world.begin_epoch(index + 20, 1);
+    (world, disk)
+}
+
+#[test]
+fn blocks_that_a_forced_start_undid_leave_a_survivors_archive() {
+    let (mut world, disk) = survivor_of_a_forced_start();
     world.start_replica(0, frequent(), disk);
     world.trade_ms(5_000, 2);
     assert_all_verifies(Arc::new(world.node(NODE).disk.copy()), 1);
+}
+
+#[test]
+fn they_leave_it_and_no_others_do_though_reads_fail_as_the_epoch_begins() {
+    let cases = [("input", 1), ("records", 1)].into_iter().chain([("", 2); 40]);
+    for (seed, (reads_of, one_in)) in (0..).zip(cases) {
+        let (mut world, disk) = survivor_of_a_forced_start();
+        let first_of_the_epoch = world.chain.pop().unwrap();
+        world.start_replica(0, frequent(), disk.clone());
+        world.wait_ms(1_500);
+        disk.begin_errors(Errors { reads_of, one_in, writes: false }, seed);
+        world.chain.push(first_of_the_epoch);
+        world.wait_ms(2);
+        disk.end_errors();
+        if world.node(NODE).halted.is_some() {
+            let disk = world.kill(NODE);
+            world.start_replica(0, frequent(), disk);
+        }
+        world.trade_ms(5_000, 2);
+        assert_all_verifies(Arc::new(disk.copy()), 1);
+    }
 }
 
 #[test]
@@ -648,6 +675,49 @@ fn a_start_that_cannot_read_undone_pieces_does_not_take_them_for_true() {
     world.run_ms(12_000);
     assert!(!served_epochs(&mut world, (fork..fork + 1_300).step_by(50)).contains(&Epoch(0)));
     assert_all_verifies(Arc::new(own.copy()), 10);
+}
+
+#[test]
+fn nor_does_one_that_meets_another_epoch_before_it_has_listed_its_shelves() {
+    let Forked { mut world, former, fork, .. } = forked(Rules::CURRENT, 2_000);
+    start_archive(&mut world, None);
+    world.trade_ms(20_000, 1);
+    let own = world.kill(ARCHIVE);
+    copy_files(&former, &own);
+    for (name, _) in
+        former.list().unwrap().into_iter().rev().filter(|it| it.0.starts_with("snapshot")).take(2)
+    {
+        remove(&own, &name);
+    }
+    own.handle().shelve();
+    own.hold_tasks(true);
+    let listings = own.listings();
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own.clone());
+    world.run_ms(500);
+    assert_eq!(own.listings(), listings);
+    own.begin_errors(FAILING_READS, 0);
+    world.begin_epoch(world.next.id.index, 11);
+    world.run_ms(100);
+    own.end_errors();
+    own.hold_tasks(false);
+    world.run_ms(12_000);
+    assert!(!served_epochs(&mut world, (fork..fork + 1_300).step_by(50)).contains(&Epoch(0)));
+    assert_all_verifies(Arc::new(own.copy()), 11);
+}
+
+#[test]
+fn an_undone_file_keeps_its_bytes_though_it_cannot_be_read_as_it_is_set_aside() {
+    let Forked { mut world, former, .. } = forked(Rules::CURRENT, 2_000);
+    start_archive(&mut world, None);
+    world.trade_ms(3_000, 1);
+    let own = world.kill(ARCHIVE);
+    copy_files(&former, &own);
+    let (name, _) = former.list().unwrap().into_iter().rfind(|it| it.0.starts_with("snapshot")).unwrap();
+    own.set_unreadable(Some(name.clone()));
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own.clone());
+    world.run_ms(1_000);
+    let kept = own.read(&format!("undone-{name}"), 0, usize::MAX).unwrap();
+    assert!(kept == former.read(&name, 0, usize::MAX).unwrap(), "{} bytes are left", kept.len());
 }
 
 #[test]

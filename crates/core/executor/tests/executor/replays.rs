@@ -29,6 +29,11 @@ fn remove(disk: &FakeDisk, name: &str) {
 #[track_caller]
 fn assert_stops(mut world: World, disk: FakeDisk, height: Height, given: &str) {
     world.start_replica(0, frequent(), disk);
+    assert_has_stopped(world, height, given);
+}
+
+#[track_caller]
+fn assert_has_stopped(mut world: World, height: Height, given: &str) {
     let cause = world.node(executor(0)).halted.clone().expect("it has stopped");
     assert!(cause.starts_with(&format!("block {height} hashes to")) && cause.contains(given), "{cause}");
 }
@@ -41,6 +46,31 @@ fn a_block_that_was_served_and_not_yet_archived_must_come_out_the_same() {
     tail.iter().for_each(|file| remove(&disk, file));
     let height = change_block(&mut world, after_snapshot);
     assert_stops(world, disk, height, "served");
+}
+
+#[test]
+fn so_must_it_if_the_hashes_cannot_be_read_at_first() {
+    let mut world = traded();
+    let after_snapshot = world.node(executor(0)).reported_snapshot + 5;
+    let (tail, disk) = (world.files(executor(0), "tail"), world.kill(executor(0)));
+    tail.iter().for_each(|file| remove(&disk, file));
+    let height = change_block(&mut world, after_snapshot);
+    disk.set_unreadable(Some("hashes".into()));
+    world.start_replica(0, frequent(), disk.clone());
+    world.wait_ms(3_000);
+    disk.set_unreadable(None);
+    world.wait_ms(1_000);
+    assert_has_stopped(world, height, "served");
+}
+
+#[test]
+fn a_start_outwaits_a_bad_sector_in_the_hashes() {
+    let mut world = traded();
+    let disk = world.kill(executor(0));
+    disk.set_unreadable(Some("hashes".into()));
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(32_000);
+    world.assert_agreed();
 }
 
 #[test]
