@@ -36,3 +36,4 @@
 | A dead-man switch removed a reduce-only stop that had fired and rested | [switch-removed-a-fired-stop](switch-removed-a-fired-stop.md) |
 | A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](waiting-take-loses-its-key.md) |
 | A market stop that only closed was rejected whole | [closing-market-stop-was-rejected](closing-market-stop-was-rejected.md) |
+| Timers that fell due together removed all their stops in one block | [timers-swept-every-stop](timers-swept-every-stop.md) |

@@ -20,3 +20,4 @@ mod replacement_shares_label;
 mod requote_keeps_stops;
 mod resting_stop_outlives_sweep;
 mod shared_keys_stay_apart;
+mod timers_count_stops;
