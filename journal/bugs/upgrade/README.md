@@ -15,3 +15,4 @@
 | An upgrade split the replicas if a grant had been narrowed since some of their last snapshots | [upgrade-splits-on-a-grant](upgrade-splits-on-a-grant.md) |
 | After an upgrade with a doubtful grant, one absent and one pausing replica hold up the other five | [upgrade-waits-on-a-pausing-replica](upgrade-waits-on-a-pausing-replica.md) |
 | The command line called a later release's block damaged | [command-line-failed-at-later-records](command-line-failed-at-later-records.md) |
+| The pause of an upgrade grew with the number of accounts | [pause-grew-with-accounts](pause-grew-with-accounts.md) |

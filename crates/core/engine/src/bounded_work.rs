@@ -134,6 +134,15 @@ fn a_mass_quote_after_many_that_were_swept() {
     });
 }
 
+#[test]
+fn a_change_of_rules() {
+    assert_bounded(|venue, size| {
+        bidders(venue, size);
+        venue.seal();
+        Box::new(|venue| venue.engine.adopt(seal::Rules::V5))
+    });
+}
+
 /// The rows that a block reads on average, while a bankrupt account waits at the head of a chain of hedged ones, and a
 /// crowd that can pay in cash holds its other side.
 fn reads_in_a_halt(seed: u64, crowd: usize) -> usize {

@@ -1,4 +1,5 @@
-//! Copies the state into the next rules' engine while this one trades, as a virtual machine is moved.
+//! Copies the state into the next rules' engine while this one trades, as a virtual machine is moved. Rules 5 have the engine of
+//! rules 4, and need no copy.
 //!
 //! The first round copies a snapshot, and each later one the rows that changed during the one before. A round is a
 //! [`Chore`] for another thread. Only one is ever under way, so a slow thread makes rounds longer and queues nothing.
@@ -93,14 +94,17 @@ impl Ahead {
 impl AnyEngine {
     /// Call it after each seal while an upgrade is announced, and then run [`Self::take_chore`].
     pub fn copy_ahead(&mut self) {
-        if let Kind::Live(engine) = &mut self.kind {
+        if let Kind::Live(engine) = &mut self.kind
+            && engine.rules() != Rules::V4
+        {
             self.ahead.begin_round(engine);
         }
     }
 
-    /// Whether the copy keeps within a block of the state.
+    /// Whether the copy keeps within a block of the state, or none is needed.
     pub fn is_copied(&self) -> bool {
-        self.ahead.copying.as_ref().is_some_and(|it| it.quick_rounds >= QUICK_ROUNDS)
+        self.rules() == Rules::V4
+            || self.ahead.copying.as_ref().is_some_and(|it| it.quick_rounds >= QUICK_ROUNDS)
     }
 
     pub fn take_chore(&mut self) -> Option<Chore> {

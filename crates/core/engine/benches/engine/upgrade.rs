@@ -38,4 +38,6 @@ pub fn copy_ahead(quiet: usize) {
     println!("{:34}{:>20}", "  listing a block's changes", millis(listing / BLOCKS));
     println!("{:34}{:>20}", "  copying them", millis(following / BLOCKS));
     drop(once("  the switch", || successor.finish(TEST_RULES)));
+    watch.end(&mut load.engine);
+    once("  a switch in place, as to rules 5", || load.engine.adopt(TEST_RULES));
 }

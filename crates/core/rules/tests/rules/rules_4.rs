@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use tidewater_engine::Engine;
+use tidewater_rules::AnyEngine;
 use tidewater_types::fixes::Fix;
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::venue::Genesis;
-use tidewater_types::{Digest, Height, UnixMillis, codec};
+use tidewater_types::{Digest, Height, PublicKey, UnixMillis, codec};
 
 /// As [`crate::recordings::Event`], in the live types.
 #[derive(BorshDeserialize)]
@@ -67,4 +68,17 @@ fn the_engine_makes_the_blocks_that_release_0_4_0_made() {
 fn the_recordings_meet_what_each_fix_has_replaced() {
     let unmet = Vec::from_iter(Fix::all().filter(|&fix| replay(Some(fix)).is_ok()));
     assert!(unmet.is_empty(), "no recording would notice {unmet:?} under rules 4");
+}
+
+#[test]
+fn rules_5_take_over_with_no_copy_of_the_state() {
+    let mut engine = AnyEngine::new(&Genesis { operator: PublicKey([1; 32]), oracle: PublicKey([2; 32]) });
+    engine.follow(Rules::V4, false).unwrap();
+    engine.advance(1_800_000_000_000);
+    engine.seal(Height(1), Seal::default(), &mut |_, _| {});
+    let place = engine.live().map(std::ptr::from_ref);
+    engine.copy_ahead();
+    assert!(engine.take_chore().is_none() && engine.is_copied());
+    engine.follow(Rules::V5, true).unwrap();
+    assert_eq!((engine.rules(), engine.live().map(std::ptr::from_ref)), (Rules::V5, place));
 }

@@ -1,15 +1,25 @@
 //! Courses that begin under rules 4, and take the newest rules while money is held back or pledged.
 
+use std::cell::Cell;
+
 use rand::prelude::*;
 use tidewater_engine::Successor;
 use tidewater_types::seal::Rules;
 
 use super::{FEW, MANY, Search, Verdict, assert_nothing_found, search};
 
+thread_local! {
+    static IS_COPIED: Cell<bool> = const { Cell::new(false) };
+}
+
 impl Search {
     fn adopt(&mut self, rules: Rules) -> Verdict {
-        self.venue.engine = Successor::of(self.venue.engine.snapshot()).finish(rules);
-        self.venue.engine.halve_budgets(self.halvings);
+        if IS_COPIED.get() {
+            self.venue.engine = Successor::of(self.venue.engine.snapshot()).finish(rules);
+            self.venue.engine.halve_budgets(self.halvings);
+        } else {
+            self.venue.engine.adopt(rules);
+        }
         self.block(0)
     }
 
@@ -45,6 +55,18 @@ fn no_gang_gains_by_an_upgrade_in_a_crash() {
 #[test]
 fn no_gang_gains_by_a_long_chain_in_an_upgrade() {
     assert_nothing_found(MANY, 20, |search| search.run_with_upgrade(Search::run_long_chain));
+}
+
+#[test]
+fn a_crash_ends_alike_whether_the_rules_change_in_place_or_by_a_copy() {
+    assert_nothing_found(FEW, 4, |search| {
+        let [in_place, copied] = [false, true].map(|is_copied| {
+            IS_COPIED.set(is_copied);
+            let mut twin = Search::new(&FEW, search.seed);
+            (twin.run_with_upgrade(Search::run_with_leverage), twin.venue.engine.header())
+        });
+        if in_place == copied { Ok(()) } else { Err("the two differ") }
+    });
 }
 
 #[test]
