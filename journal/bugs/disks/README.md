@@ -12,3 +12,6 @@
 | A start that could not read the hashes that it had served forgot them | [unread-hashes-were-forgotten](unread-hashes-were-forgotten.md) |
 | A read that failed as an epoch began cost true blocks, or left undone ones counted | [epoch-began-on-failed-reads](epoch-began-on-failed-reads.md) |
 | An undone file that could not be read was set aside as an empty one | [undone-file-was-emptied](undone-file-was-emptied.md) |
+| One replica's hung archive failed every read of the past at its gateways | [hung-archive-held-every-read](hung-archive-held-every-read.md) |
+| What a disk would not give for a while was called too old | [unread-piece-was-too-old](unread-piece-was-too-old.md) |
+| A nearly full archive with a gap could keep the logs from being pruned | [full-disk-kept-the-logs](full-disk-kept-the-logs.md) |

@@ -24,7 +24,7 @@ use crate::history::{Backlog, History};
 use crate::indexers::{CURRENT_BLOCKS, Indexers};
 use crate::queue::{self, Borrowed, Conditions, Event, Inbox, Queue, Report, Request};
 use crate::reader::ArchiveReader;
-use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
+use crate::repair::{Headroom, KeptSnapshots, MayAdd, Mirror, Repairs};
 use crate::snapshot::{Download, Name, SnapshotServer, Snapshots};
 use crate::space::{LowDisks, SpaceWatch};
 use crate::spans::Keeper;
@@ -377,7 +377,11 @@ impl Archivist {
         (history.stored.lacks_room, history.stored.is_disk_low) =
             (!self.space.has_spare_room(), self.space.is_low);
         history.stored.may_fill_holes = self.conditions.is_finalized;
-        let may_add = !self.space.is_low && !is_reclaiming && !history.awaits_spans(height.number());
+        let may_add = match self.conditions.awaited_input {
+            _ if is_reclaiming => MayAdd::Nothing,
+            _ if !self.space.is_low && !history.awaits_spans(height.number()) => MayAdd::Anything,
+            awaited => awaited.map_or(MayAdd::Nothing, MayAdd::InputFrom),
+        };
         let again_us = self.repairs.poll(history, &self.snapshots, height, headroom, may_add, context);
         if headroom != Headroom::Full || self.space.is_low || self.conditions.needs_snapshot.is_some() {
             return Ok(again_us);
@@ -406,6 +410,9 @@ impl Archivist {
         self.events.extend(
             self.reader.collect(&mut self.history, now_us, &mut self.out).into_iter().map(Event::Loaded),
         );
+        if !self.reader.is_held_up && self.put_off.is_none() {
+            self.inbox.beat();
+        }
         // What an index has put off may be many times the reserve.
         let may_rest = self.space.is_scarce
             && self.newest.height.number() > self.reader.indexed + CURRENT_BLOCKS

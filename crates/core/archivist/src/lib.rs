@@ -6,6 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `queue` | all that passes between the two |
+//! | `watchdog` | refuses reads, on the executor's side, while the disk hangs |
 //! | `history` | writes blocks to the archive |
 //! | `survey` | lists the older pieces after a start |
 //! | `given_hashes` | notes the hashes that this node gave out |
@@ -35,6 +36,7 @@ mod spans;
 mod survey;
 mod task;
 mod transfer;
+mod watchdog;
 mod watched;
 
 pub use archivist::{Archivist, STALLED_US, Start};
@@ -48,3 +50,4 @@ pub use reader::Loaded;
 pub use space::{LowDisks, SpaceWatch};
 pub use task::{Pending, finished};
 pub use transfer::Downloaded;
+pub use watchdog::Watchdog;

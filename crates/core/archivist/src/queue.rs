@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 
 use bytes::Bytes;
@@ -20,12 +20,13 @@ use tidewater_runner::{Runner, Sealed};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Halt, Outbox};
-use tidewater_types::peer::{HeaderOffer, Stored, ToExecutor};
+use tidewater_types::peer::{HeaderOffer, Stored, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Height, Key, Micros, NodeId, SenderId};
 
 use crate::given_hashes::Served;
+use crate::watchdog::{Refusal, Watchdog};
 use crate::{Downloaded, Forks, Item, Loaded, Question};
 
 const MOST_BLOCK_BYTES: usize = 256 << 20;
@@ -78,6 +79,20 @@ pub enum Errand {
     Message(NodeId, ToExecutor),
 }
 
+impl Errand {
+    /// `None` for a peer's, since a peer turns to another by itself.
+    fn refusal(&self) -> Option<Refusal> {
+        match *self {
+            Self::Query(Question { gateway, id, .. }, _) => {
+                Some((gateway, ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }))
+            }
+            Self::LookUp(gateway, _, ref keys) => Some((gateway, ToGateway::FatesLacking(keys.clone()))),
+            // An audit may be what holds up the other reads, and would do so at each node in turn.
+            Self::Audit(..) | Self::OfferHeader(..) | Self::Message(..) => None,
+        }
+    }
+}
+
 /// How the executor fares, which decides what else its machine can spare time for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Conditions {
@@ -86,6 +101,8 @@ pub struct Conditions {
     pub is_surging: bool,
     /// The anchor that a peer's snapshot must cover, if the executor needs one.
     pub needs_snapshot: Option<u64>,
+    /// See [`ToExecutor::InputAwaited`].
+    pub awaited_input: Option<u64>,
     /// See [`LowDisks::workers`](crate::LowDisks::workers).
     pub low_workers: u64,
     /// Whether release 0.4.0 is shut out of the venue.
@@ -142,6 +159,7 @@ struct Shared {
     block_bytes: AtomicUsize,
     errands: AtomicUsize,
     is_closed: AtomicBool,
+    beats: AtomicU64,
 }
 
 impl Shared {
@@ -160,6 +178,7 @@ pub struct Queue {
     events: Receiver<Event>,
     shared: Arc<Shared>,
     has_sent: bool,
+    pub watchdog: Watchdog,
 }
 
 /// The archivist's end.
@@ -171,7 +190,13 @@ pub(crate) struct Inbox {
 
 pub(crate) fn open() -> (Queue, Inbox) {
     let (requests, events, shared) = (channel(), channel(), Arc::<Shared>::default());
-    let queue = Queue { requests: requests.0, events: events.1, shared: shared.clone(), has_sent: false };
+    let queue = Queue {
+        requests: requests.0,
+        events: events.1,
+        shared: shared.clone(),
+        has_sent: false,
+        watchdog: Watchdog::default(),
+    };
     (queue, Inbox { requests: requests.1, events: events.0, shared })
 }
 
@@ -186,6 +211,7 @@ impl Queue {
 
     /// Call before anything of the block is served. It fails if the archivist will not keep it.
     pub fn hand_over(&mut self, sealed: Sealed) -> Result<(), Halt> {
+        self.watchdog.note_block();
         self.send(Request::Block(Box::new(sealed)));
         // With the fence in `Inbox::close`: either the archivist sees the block, or this sees that it has closed.
         fence(SeqCst);
@@ -201,11 +227,24 @@ impl Queue {
     }
 
     pub fn ask(&mut self, errand: Errand, out: &mut Outbox) {
-        if self.shared.errands.load(Relaxed) < MOST_ERRANDS {
-            self.send(Request::Errand(errand));
-        } else if let Errand::Query(question, _) | Errand::Audit(question, _) = errand {
-            question.answer(Answer::Error(QueryError::Busy), out);
+        if errand.refusal().is_some_and(|refusal| !self.watchdog.admit(refusal, out)) {
+            return;
         }
+        match errand {
+            Errand::Audit(question, _) if self.watchdog.is_stuck() => {
+                question.answer(Answer::Error(QueryError::Unavailable), out)
+            }
+            _ if self.shared.errands.load(Relaxed) < MOST_ERRANDS => self.send(Request::Errand(errand)),
+            Errand::Query(question, _) | Errand::Audit(question, _) => {
+                question.answer(Answer::Error(QueryError::Busy), out)
+            }
+            _ => {}
+        }
+    }
+
+    /// Call in each poll.
+    pub fn watch(&mut self, now_us: Micros, out: &mut Outbox) {
+        self.watchdog.poll(self.shared.beats.load(Relaxed), now_us, out);
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -229,6 +268,11 @@ impl Inbox {
         let (counter, weight) = self.shared.weigh(&request);
         counter.fetch_sub(weight, Relaxed);
         Some(request)
+    }
+
+    /// Tells the [`Watchdog`] that no read is held up.
+    pub fn beat(&self) {
+        self.shared.beats.fetch_add(1, Relaxed);
     }
 
     pub fn send(&mut self, event: Event) {

@@ -76,6 +76,8 @@ pub struct ArchiveReader {
     loans: Arc<Mutex<Loans>>,
     waiting: Turns<Client, ReadJob>,
     running: VecDeque<Pending<Ran>>,
+    /// Whether the last [`Self::collect`] found jobs running, and none finished.
+    pub is_held_up: bool,
     /// Each with what to say if the store fails. The index does not wait, and finds its bytes in the cache.
     fetches: Option<Fetches<Client, Option<(Retry, Done)>>>,
     retries: VecDeque<Retry>,
@@ -100,6 +102,7 @@ impl ArchiveReader {
             loans: Arc::default(),
             waiting: Turns::new(MOST_WAITING),
             running: VecDeque::new(),
+            is_held_up: false,
             fetches: None,
             retries: VecDeque::new(),
             allowance: Allowance::default(),
@@ -170,8 +173,10 @@ impl ArchiveReader {
     /// The results of the jobs that will not run again.
     fn finished(&mut self, history: &mut History, now_us: Micros) -> Vec<Done> {
         let (mut finished, suspect) = (Vec::new(), &mut history.stored.suspect);
+        self.is_held_up = !self.running.is_empty();
         while let Some(Ran { client, done, job, reading }) = self.running.front().and_then(Pending::take) {
             self.running.pop_front();
+            self.is_held_up = false;
             *suspect = reading.as_ref().and_then(Reading::damaged).or(*suspect);
             match (self.fetches.as_mut().zip(reading.filter(Reading::wants_more)), job) {
                 (Some((fetches, reading)), Some(job)) if fetches.has_room_for(client) => {
@@ -248,6 +253,8 @@ impl ArchiveReader {
                 continue;
             }
             let (mut view, index, loans) = (history.view(newest), self.index.clone(), self.loans.clone());
+            // A bad sector must not hide all later rows. The index files what it has passed over once that is back.
+            view.awaits_unread = client != Client::Index;
             if let Some((stored, mut reading)) = view.stored.as_mut().zip(reading) {
                 reading.mark = stored.reading.mark;
                 stored.reading = reading;

@@ -36,7 +36,14 @@ impl Attempts {
     }
 }
 
-/// Files that remember whether the system has refused a read of one that is there.
+/// Whether the system has refused a read of a file that is there.
+pub fn may_pass(error: &io::Error) -> bool {
+    // A damaged table can name an offset that no file has.
+    let is_final = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidInput);
+    error.raw_os_error().is_some() && !is_final
+}
+
+/// Files that remember whether a read has failed for a cause that [`may_pass`].
 pub struct Watched {
     files: Arc<dyn Files>,
     has_failed: AtomicBool,
@@ -58,11 +65,7 @@ impl Files for Watched {
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let note = |error: &io::Error| {
-            // A damaged table can name an offset that no file has.
-            let is_final = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidInput);
-            self.has_failed.fetch_or(error.raw_os_error().is_some() && !is_final, Relaxed);
-        };
+        let note = |error: &io::Error| _ = self.has_failed.fetch_or(may_pass(error), Relaxed);
         self.files.read(name, offset, length).inspect_err(note)
     }
 }

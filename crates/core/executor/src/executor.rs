@@ -63,6 +63,8 @@ pub struct Executor {
     queue: Queue,
     report: Report,
     conditions: Conditions,
+    /// See [`ToExecutor::InputAwaited`].
+    awaited_input: Option<u64>,
     reruns: Reruns,
     schedule: Schedule,
     /// From a replica's jump to a peer's snapshot until it has caught up.
@@ -138,6 +140,7 @@ impl Executor {
             queue,
             report: Report { is_disk_low: low_disks.archive, ..Report::default() },
             conditions: Conditions::default(),
+            awaited_input: None,
             reruns: Reruns::default(),
             schedule: Schedule::new(every_ms, offset_ms, is_stored.then_some(&runner.anchor)),
             catch_up: None,
@@ -354,6 +357,10 @@ impl Executor {
                 Event::Halted(halt) => return Err(halt),
             }
         }
+        self.queue.watch(now_us, out);
+        if self.queue.watchdog.is_stuck() {
+            self.block_streams.give_up_loading();
+        }
         Ok(())
     }
 
@@ -378,6 +385,7 @@ impl Executor {
             is_serving: self.is_serving(),
             is_surging: self.surge.is_surging(),
             needs_snapshot: impassable.or(uncovered).max(self.doubtful_anchor()),
+            awaited_input: self.awaited_input,
             low_workers: self.feed.low_workers(),
             is_finalized: self.is_finalized(),
         };

@@ -19,6 +19,7 @@ pub struct Feed {
     sent: Option<u64>,
     told_active: bool,
     told_base: u64,
+    told_awaited: Option<u64>,
     /// The executor has been told where the chain ends, since it last said where to start.
     told_newest: bool,
     executed: u64,
@@ -98,6 +99,11 @@ impl Feed {
         if self.snapshot.index < floor.max(self.told_base) && self.told_base != floor {
             self.told_base = floor;
             return Some(ToExecutor::StoreSnapshot { base: floor });
+        }
+        let awaited =
+            (self.disk_low && self.has_archive_gap(chain)).then(|| chain.base().height.number() + 1);
+        if std::mem::replace(&mut self.told_awaited, awaited) != awaited {
+            return Some(ToExecutor::InputAwaited(awaited));
         }
         let count = newest.min(self.executed + WINDOW).saturating_sub(sent);
         if count == 0 && active == self.told_active && (self.told_newest || sent <= newest) {

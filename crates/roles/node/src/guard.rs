@@ -95,6 +95,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         E::Committed { .. }
         | E::NeedSnapshot { .. }
         | E::StoreSnapshot { .. }
+        | E::InputAwaited(_)
         | E::Repair(_)
         | E::Batches(_)
         | E::Borrow { .. }

@@ -177,6 +177,7 @@ impl History {
             newest,
             stored: self.stored.open(&self.forks),
             is_stored_elsewhere: self.stored.is_elsewhere,
+            awaits_unread: true,
             sound: self.archive(),
             damaged: Archive { files: self.background.files(), catalog: self.local.damaged.clone() },
             unwritten: self.writer.runs().cloned().collect(),

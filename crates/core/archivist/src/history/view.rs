@@ -15,6 +15,7 @@ use tidewater_types::{Fate, Height, Key, SenderId};
 
 use super::run::Run;
 use super::{FailedRead, Item};
+use crate::watched::may_pass;
 
 /// A client that comes back asks about many keys of a few blocks.
 const SEARCHED_BLOCKS: usize = 4;
@@ -25,6 +26,8 @@ pub struct View {
     pub stored: Option<Stored>,
     /// Other nodes read from the store what this one lacks.
     pub is_stored_elsewhere: bool,
+    /// Whether a piece that the disk will not give is expected back.
+    pub awaits_unread: bool,
     pub(super) newest: BlockHeader,
     pub(super) damaged: Archive,
     pub(super) unwritten: Vec<Run>,
@@ -131,11 +134,22 @@ impl View {
                 let _ = self.damage.try_send((piece, error));
                 Err(QueryError::Unavailable)
             }
-            ReadError::Missing(kind, point) => {
-                let piece = self.damaged.catalog.covering(kind, point).ok_or(self.lacking)?;
-                let mut patched = self.sound.clone();
-                patched.catalog.insert(piece, 0);
-                read(&patched).map_err(|_| self.lacking)
+            ReadError::Missing(..) => {
+                // A block may need a piece of records and one of input.
+                let (mut patched, mut found) = (self.sound.clone(), Err(error));
+                while let Err(ReadError::Missing(kind, point)) = found
+                    && let Some(piece) = self.damaged.catalog.covering(kind, point)
+                    && patched.catalog.covering(kind, point).is_none()
+                {
+                    patched.catalog.insert(piece, 0);
+                    found = read(&patched);
+                }
+                found.map_err(|error| match error {
+                    ReadError::Damaged(_, error) if self.awaits_unread && may_pass(&error) => {
+                        QueryError::Unavailable
+                    }
+                    _ => self.lacking,
+                })
             }
         })
     }

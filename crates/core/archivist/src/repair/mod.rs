@@ -61,10 +61,19 @@ pub enum Headroom {
     Full,
 }
 
+/// What the disk has room for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MayAdd {
+    Nothing,
+    /// Of the blocks from this number on. Their logs take more room, and go once it is here.
+    InputFrom(u64),
+    Anything,
+}
+
 /// What a round asks peers for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Scope {
-    Input,
+    InputFrom(u64),
     All,
 }
 
@@ -129,14 +138,14 @@ impl Repairs {
         self.peers.link_up(peer);
     }
 
-    /// Nothing is fetched or made unless it `may_add` to the archive. Returns when to call again.
+    /// Returns when to call again.
     pub fn poll(
         &mut self,
         history: &mut History,
         snapshots: &Snapshots,
         newest: Height,
         headroom: Headroom,
-        may_add: bool,
+        may_add: MayAdd,
         context: &mut Context,
     ) -> Micros {
         let now_us = context.now_us;
@@ -158,11 +167,14 @@ impl Repairs {
         }
         let is_busy =
             self.checking.is_some() || self.replaying.is_some() || !history.writer.is_background_idle();
-        if headroom == Headroom::None || !may_add || is_busy {
+        if headroom == Headroom::None || may_add == MayAdd::Nothing || is_busy {
             return Micros::MAX;
         }
+        if let MayAdd::InputFrom(first) = may_add {
+            return self.ask_peers(Scope::InputFrom(first), history, newest.number(), context).0;
+        }
         if headroom == Headroom::ForInput || now_us < self.calm_us {
-            return self.ask_peers(Scope::Input, history, newest.number(), context).0;
+            return self.ask_peers(Scope::InputFrom(0), history, newest.number(), context).0;
         }
         if !history.writer.is_idle() {
             return Micros::MAX;
@@ -195,10 +207,14 @@ impl Repairs {
             self.peers.wants_oldest_first = history.wants_oldest_first();
             self.peers.start_round(context.links);
         }
-        let is_wanted = |gap: &Piece| scope == Scope::All || gap.kind == Kind::Input;
+        let wanted = |gap: Piece| match scope {
+            Scope::All => Some(gap),
+            Scope::InputFrom(first) => (gap.kind == Kind::Input && first < gap.end)
+                .then(|| Piece::new(gap.kind, gap.start.max(first)..gap.end)),
+        };
         let of_the_store =
             || history.stored.wanted.iter().copied().filter(|&it| !history.catalog().covers(it));
-        let gaps = || history.gaps(newest).into_iter().chain(of_the_store()).filter(is_wanted).collect();
+        let gaps = || history.gaps(newest).into_iter().chain(of_the_store()).filter_map(wanted).collect();
         let again_us = self.peers.poll(gaps, context);
         let has_ended = self.in_round && self.peers.is_done();
         if has_ended {

@@ -51,6 +51,7 @@ impl Machine for Executor {
                 }
             }
             ToExecutor::StoreSnapshot { base } => self.schedule.cover = base,
+            ToExecutor::InputAwaited(first) => self.awaited_input = first,
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::Recheck(first) => {
                 if let Some(engine) = self.runner.engine.live() {
@@ -174,6 +175,9 @@ impl Machine for Executor {
         status.add("archive_queued_bytes", &[], self.queue.block_bytes() as f64);
         if self.reruns.archived.is_none() {
             status.waiting_for.get_or_insert_with(|| "its archive to be put in order".to_owned());
+        }
+        if self.queue.watchdog.is_hung() {
+            status.waiting_for = Some("its archive's disk, which has finished no read for 5 s".to_owned());
         }
         if let Some(doubt) = &self.doubt {
             status.waiting_for = Some(doubt.describe());

@@ -30,6 +30,11 @@ impl<T: Item> Streams<T> {
         self.loading.insert(height, Some(item));
     }
 
+    /// Ends the streams that wait for the archive.
+    pub fn give_up_loading(&mut self) {
+        self.loading.values_mut().for_each(|item| _ = item.get_or_insert(Err(QueryError::Unavailable)));
+    }
+
     /// Starts, restarts or ends a reader's stream.
     pub fn set(&mut self, reader: NodeId, from: Option<Height>) {
         self.streams.entry(reader).or_default().restart(from);

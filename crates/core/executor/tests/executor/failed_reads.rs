@@ -8,11 +8,12 @@ use tidewater_archive::{Archive, Fault, Kind, NewPiece, Piece};
 use tidewater_executor::{Executor, Role};
 use tidewater_store::{Errors, FakeDisk, Folder};
 use tidewater_types::disk::{Disk, Files, Producer, Space, Task, Ticket};
-use tidewater_types::{Height, NodeId, ReplicaId};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::{Height, NodeId, ReplicaId, SenderId};
 
 use crate::history::remove;
 use crate::snapshots::damage;
-use crate::venue::frequent;
+use crate::venue::{ALICE, frequent};
 use crate::world::{GENESIS, World, executor, layout};
 
 const NODE: NodeId = executor(0);
@@ -255,4 +256,57 @@ fn a_node_that_could_read_none_of_its_snapshots_loads_the_newest_once_it_can() {
     disk.end_errors();
     world.run_ms(5_000);
     world.assert_agreed();
+}
+
+/// Its peers deny that they have any piece.
+fn sole_keeper_of_the_start() -> (World, tidewater_types::Key) {
+    let mut world = World::with_venue(4, frequent());
+    let key = world.junk(1, 1);
+    world.run_ms(15_000);
+    world.tamper = |_, message| {
+        use tidewater_types::peer::{Message, Repair, ToExecutor};
+        if let Message::Executor(ToExecutor::Repair(Repair::Have(pieces))) = message {
+            pieces.clear();
+        }
+    };
+    let disk = world.kill(NODE);
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(100);
+    (world, key)
+}
+
+#[test]
+fn what_the_disk_will_not_give_for_a_while_is_never_too_old() {
+    let (mut world, key) = sole_keeper_of_the_start();
+    let queries = [(ALICE, Query::Fate { key }), (SenderId::OPERATOR, Query::Block { height: Height(2) })];
+    world.node(NODE).disk.begin_errors(Errors { reads_of: "", one_in: 1, writes: false }, 0);
+    for _ in 0..40 {
+        for (asker, query) in queries.clone() {
+            assert_eq!(world.query(NODE, asker, query), Answer::Error(QueryError::Unavailable));
+        }
+        world.wait_ms(1_000);
+    }
+    world.node(NODE).disk.end_errors();
+    for (asker, query) in queries {
+        let answer = world.query(NODE, asker, query);
+        assert!(
+            matches!(answer, Answer::Block(_) | Answer::Fate(tidewater_types::Fate::Ran { .. })),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_new_index_passes_over_such_blocks_and_comes_back_for_them() {
+    let (mut world, _) = sole_keeper_of_the_start();
+    let (first, disk) = (world.files(NODE, "records").remove(0), world.kill(NODE));
+    remove(&disk, "snapshot-0000000000000000");
+    disk.set_unreadable(Some(first));
+    world.start_replica(0, frequent(), disk.clone());
+    for is_whole in [false, true] {
+        world.run_ms(5_000);
+        assert!(world.metric(NODE, "index_lag_blocks") < 100.0);
+        assert_eq!(world.metric(NODE, "index_whole_from_block") == 1.0, is_whole);
+        disk.set_unreadable(None);
+    }
 }

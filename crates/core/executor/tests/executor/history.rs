@@ -193,9 +193,11 @@ fn a_slow_disk_costs_trading_nothing_and_the_records_are_made_again_by_replay() 
     world.trade_ms(1_000, 20);
     let late = world.junk(1, 1);
     world.trade_ms(11_000, 20);
-    world.assert_agreed();
+    assert_eq!((world.header(NODE).height, world.metric(NODE, "serving")), (world.next.height, 1.0));
+    assert!(world.status(NODE).waiting_for.unwrap().starts_with("its archive's disk"));
     world.node(NODE).disk_stalled = false;
     world.run_ms(100);
+    world.assert_agreed();
     assert!(world.metric(NODE, "archive_deferred_blocks_total") > 1_000.0);
     assert!(world.metric(NODE, "archive_gaps") > 0.0);
 

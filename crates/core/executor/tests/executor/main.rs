@@ -6,6 +6,7 @@ mod epochs;
 mod failed_reads;
 mod followers;
 mod history;
+mod hung_disks;
 mod indexers;
 mod lasting_index;
 mod order_states;

@@ -82,6 +82,23 @@ fn a_replica_that_jumps_while_the_venue_stands_still_fetches_its_input() {
 }
 
 #[test]
+fn a_nearly_full_disk_fetches_the_input_that_the_logs_wait_for_and_no_more() {
+    let mut world = World::with_venue(2, frequent());
+    let disk = world.kill(NODE);
+    world.trade_ms(3_500, 2);
+    world.base = world.node(executor(1)).reported_snapshot;
+    let pruned = world.chain[world.base as usize].height.number();
+    world.trade_ms(2_000, 2);
+    disk.set_free_bytes(1 << 30);
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(3_000);
+    assert!(world.node(NODE).reported_unarchived > pruned);
+    world.send(NODE, peer::ToExecutor::InputAwaited(Some(pruned + 1)));
+    world.run_ms(3_000);
+    assert!((1..=pruned).contains(&world.node(NODE).reported_unarchived));
+}
+
+#[test]
 fn a_replica_that_jumped_fetches_fates_before_records_though_it_has_retired_no_key() {
     let mut world = World::with_venue(2, frequent());
     world.trade_ms(13_000, 1);

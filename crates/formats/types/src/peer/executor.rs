@@ -125,6 +125,8 @@ pub enum ToExecutor {
         from: u64,
         to: u64,
     },
+    /// Likewise, while the disk is nearly full: the logs keep the blocks from this number on, since the archive lacks some.
+    InputAwaited(Option<u64>),
 }
 
 impl ToExecutor {
