@@ -94,6 +94,7 @@ impl Subscription {
             };
             let reply = feed.replies.recv().await;
             let (link, failed) = (&self.sender.client().link, self.failed.take());
+            self.is_resuming |= failed.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &feed.connection));
             match reply {
                 Some(Reply::Feed { height, update, .. }) => {
                     // Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
@@ -112,7 +113,6 @@ impl Subscription {
                     QueryError::Busy | QueryError::Unavailable => {
                         self.cursor = self.cursor.map(|cursor| cursor.max(next));
                         if reason == QueryError::Unavailable {
-                            self.is_resuming = true;
                             link.could_not_read(self.failed.insert(feed.connection.clone()));
                         }
                     }

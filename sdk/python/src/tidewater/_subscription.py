@@ -90,9 +90,9 @@ class Subscription(Generic[U]):
                 continue
             connection, _, feed = self._stream
             reply = await feed.get()
-            if not isinstance(reply, wire.FeedEnded) or reply.error.code == "unavailable":
-                self._is_resuming = True
             failed, self._failed = self._failed, None
+            if not isinstance(reply, wire.FeedEnded) or failed not in (None, connection):
+                self._is_resuming = True
             if isinstance(reply, wire.Feed):
                 # Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
                 if failed and failed is self._link.current() and failed is not connection:

@@ -255,6 +255,18 @@ async def test_clients_with_the_same_list_spread_over_it(venue: Venue) -> None:
     assert {(await venue.login(preferred=0))[1].gateway for _ in range(40)} == {0, 1}
 
 
+async def test_a_new_subscription_over_the_limit_fails_though_it_was_unavailable_at_first(
+    venue: Venue,
+) -> None:
+    sender, peer = await venue.login_alone()
+    update = asyncio.ensure_future(anext(await sender.watch_trades("BTC-PERP", 1)))
+    for code in ("unavailable", "too_many_subscriptions"):
+        error = {"code": code, "message": code}
+        await peer.reply("feed_ended", id=(await peer.request("subscribe"))["id"], next=1, error=error)
+    with pytest.raises(tw.QueryFailed, match="too_many_subscriptions"):
+        await asyncio.wait_for(update, 5)
+
+
 async def test_a_subscription_over_the_limit_fails(venue: Venue) -> None:
     sender, peer = await venue.login()
     trades = await sender.watch_trades("BTC-PERP", 1)

@@ -71,6 +71,23 @@ async fn a_subscription_skips_no_block_that_an_outage_has_held_up() {
 }
 
 #[tokio::test]
+async fn a_new_subscription_over_the_limit_fails_though_it_was_unavailable_at_first() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut trades = sender.subscribe(TRADES, Some(HEIGHT)).await.unwrap();
+    let script = async {
+        for reason in [QueryError::Unavailable, QueryError::TooManySubscriptions] {
+            let (id, _) = subscribed(&mut peer).await;
+            peer.reply(Reply::FeedEnded { id, next: HEIGHT, reason });
+        }
+        subscribed(&mut peer).await
+    };
+    tokio::select! {
+        update = trades.next() => assert_eq!(update, Err(QueryError::TooManySubscriptions.into())),
+        _ = script => panic!("it asks again, and its caller is told nothing"),
+    }
+}
+
+#[tokio::test]
 async fn a_subscription_waits_for_the_place_that_its_lost_connection_holds() {
     let mut venue = Venue::of(1, 0).await;
     let (sender, first) = venue.login().await;
