@@ -65,19 +65,15 @@ fn quote() -> Action {
     order(ALICE, Side::Buy, 49_000, TimeInForce::PostOnly)
 }
 
-/// Waits for a second in which each flood is admitted its rate, to within 15%. It may begin at any moment between two stalls.
+/// Waits for a second in which each flood is admitted its rate, to within 15%.
 async fn rates_become(floods: &[Flood; 3], rates_per_s: [f64; 3]) {
-    let mut readings = Vec::new();
     eventually(&format!("rates of {rates_per_s:?}"), async || {
-        let (now, counts) = (Instant::now(), floods.each_ref().map(|flood| flood.admitted.load(Relaxed)));
-        readings.push((now, counts));
-        readings.iter().rfind(|(then, _)| now - *then >= Duration::from_secs(1)).is_some_and(
-            |(then, before)| {
-                let found_per_s =
-                    |nth: usize| f64::from(counts[nth] - before[nth]) / (now - *then).as_secs_f64();
-                (0..3).all(|nth| (found_per_s(nth) / rates_per_s[nth] - 1.0).abs() < 0.15)
-            },
-        )
+        let admitted = || floods.each_ref().map(|flood| flood.admitted.swap(0, Relaxed));
+        let (_, began) = (admitted(), Instant::now());
+        sleep(Duration::from_secs(1)).await;
+        let found_per_s = admitted().map(|count| f64::from(count) / began.elapsed().as_secs_f64());
+        println!("admitted a second: {found_per_s:.0?}");
+        found_per_s.iter().zip(rates_per_s).all(|(found, wanted)| (found / wanted - 1.0).abs() < 0.15)
     })
     .await;
 }

@@ -11,6 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::action::Operation;
 use tidewater_types::block::Record;
 use tidewater_types::query::{AccountView, Answer, MarketView, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use crate::venue::{DOLLAR, Venue, assert_conserved, order};
@@ -30,6 +31,7 @@ type Trader = (SenderId, AccountId);
 
 struct Search {
     venue: Venue,
+    rules: Rules,
     rng: Xoshiro256PlusPlus,
     gang: Vec<Trader>,
     honest: Trader,
@@ -47,8 +49,8 @@ struct Search {
 }
 
 impl Search {
-    fn new(seed: u64, side_jumps: bool) -> Self {
-        let mut venue = Venue::new();
+    fn new(rules: Rules, seed: u64, side_jumps: bool) -> Self {
+        let mut venue = Venue::under(rules);
         ["THIN", "SIDE"].into_iter().for_each(|symbol| venue.list(symbol));
         let (gang, honest) = ((0..4).map(|_| venue.open(STAKE)).collect(), venue.open(HONEST_STAKE));
         let fund = [1_000_000, 0][seed as usize % 2] * DOLLAR;
@@ -59,6 +61,7 @@ impl Search {
         let (flooders, overdue, findings) = Default::default();
         let mut search = Self {
             venue,
+            rules,
             rng,
             gang,
             honest,
@@ -183,7 +186,8 @@ impl Search {
         }
         let is_open = Self::held(&after, THIN) != 0 || Self::held(&after, CALM) != 0;
         let is_bankrupt = after.equity.0 + self.pending_gain(&after).max(0) < 0;
-        let most = if self.may_be_sound(&after) { 10 } else { 1 };
+        // Any price of the last second may be the true one. Rules 5 wait up to 4 s, rather than close a sound account.
+        let most = if self.rules >= Rules::V5 && self.may_be_sound(&after) { 10 } else { 1 };
         let blocks = self.overdue.entry(after.id).or_default();
         *blocks = if is_bankrupt && is_open { *blocks + 1 } else { 0 };
         if *blocks > most {
@@ -290,18 +294,27 @@ impl Search {
 }
 
 /// `COLLUSION_SEEDS=100000` runs more seeds.
-#[test]
-fn colluding_accounts_find_no_profit_at_others_expense() {
+fn assert_nothing_is_found(rules: Rules) {
     let seeds =
         std::env::var("COLLUSION_SEEDS").map_or(1000, |seeds| seeds.parse().expect("a number of seeds"));
     let mut found = BTreeMap::<_, (usize, u64)>::new();
     // In these a halted market gives back part of its jump, and a winner there is bankrupted by the other.
     let known = [4_618, 19_997, 25_596].map(|seed| (seed, true));
     for (seed, side_jumps) in (0..seeds).map(|seed| (seed, seed % 4 >= 2)).chain(known) {
-        Search::new(seed, side_jumps)
+        Search::new(rules, seed, side_jumps)
             .run()
             .into_iter()
             .for_each(|name| found.entry(name).or_insert((0, seed)).0 += 1);
     }
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
+}
+
+#[test]
+fn colluding_accounts_find_no_profit_at_others_expense() {
+    assert_nothing_is_found(Rules::NEWEST);
+}
+
+#[test]
+fn nor_do_they_before_an_upgrade_is_final() {
+    assert_nothing_is_found(Rules::V4);
 }
