@@ -115,7 +115,7 @@ impl Chain {
         self.money.book(change, &mut self.found);
         self.isolated.book(change, &mut self.found);
         if change.cause == Cause::Penalty {
-            self.stops.penalise(change.account, &mut self.found);
+            self.stops.penalise(change.account, -change.amount, &mut self.found);
         }
     }
 
@@ -136,7 +136,7 @@ impl Chain {
         if let Some(maker) = &fill.maker.order {
             self.books.fill(maker.name(), fill, found);
             if fill.taker.order.is_none() {
-                self.stops.before_liquidating(fill, &self.marks);
+                self.stops.before_liquidating(fill, &self.marks, found);
             }
             self.stops.trade(maker.name(), fill.market);
         }

@@ -16,6 +16,7 @@ pub struct Mark {
     pub last_move: Price,
     /// What a lot is worth for each tick of its price.
     pub tick_value: Money,
+    taker_fee_ppm: Money,
     /// The newest price, and since when it has stood by the keys and by the blocks.
     standing: (Price, Time, Time),
 }
@@ -29,6 +30,7 @@ impl Mark {
             exact: None,
             last_move: 0,
             tick_value,
+            taker_fee_ppm: spec.taker_fee_ppm.into(),
             standing: (spec.price, 0, 0),
         }
     }
@@ -61,6 +63,16 @@ impl Mark {
     pub fn now(&self) -> Self {
         let (least, most) = self.exact.map_or((self.least, self.most), |it| (it, it));
         Self { least, most, ..*self }
+    }
+
+    pub fn has_no_pending_price(&self) -> bool {
+        [self.least, self.most] == [self.standing.0; 2]
+    }
+
+    /// Rounded up.
+    pub fn taker_fee(&self, fill: &Fill) -> Money {
+        let value = Money::from(fill.price) * Money::from(fill.size) * self.tick_value;
+        (value * self.taker_fee_ppm + 999_999) / 1_000_000
     }
 
     /// Whether it may have reached the trigger, and whether it must have.

@@ -48,6 +48,29 @@ fn old_stop_that_fires(records: &mut [Record], chain: &Chain) -> Option<Fired> {
     first!(records, Record::Fired(it) if chain.stops.has(it.name.name()) => it.clone())
 }
 
+fn has_a_price(records: &mut [Record]) -> bool {
+    first!(records, Record::Ran { entry: Entry { action: Action::Prices(_), .. }, .. } => ()).is_some()
+}
+
+/// Turns a fill into the liquidation of an account whose market stop is due.
+fn pass_over_a_stop(
+    records: &mut Vec<Record>,
+    is_it: impl Fn(&Fill) -> bool,
+    slippage_bps: Price,
+    penalty: Money,
+) -> Option<()> {
+    let Fill { market, taker_side: side, taker: Party { account, .. }, .. } =
+        first!(records, Record::Fill(it) if is_it(it) => { it.taker.order = None; it.clone() })?;
+    let price = if side == Side::Sell { Price::MAX } else { 1 };
+    let trigger = Trigger { kind: TriggerKind::Stop, price, entry: None, pair: None, whole_position: true };
+    let (time_in_force, self_trade, price) = (TimeInForce::Market, SelfTrade::CancelResting, slippage_bps);
+    let order = Order { account, market, side, time_in_force, reduce_only: true, self_trade, price, size: 0 };
+    let stop = Stop { order, trigger, replaces: None, deadline: None, label: None, expires: None };
+    let paid = BalanceChange { account, amount: -penalty, balance: 0, cause: Cause::Penalty };
+    records.push(Record::Balance(paid));
+    forge(records, 0, Action::PlaceStop(stop), Effect::Done)
+}
+
 const IN_BLOCKS: &[InBlocks] = &[
     Plant {
         check: "clock",
@@ -149,39 +172,23 @@ const IN_BLOCKS: &[InBlocks] = &[
             => (OrderRef { sender: *sender, key: *key }, it.clone()))?;
             let effect = Effect::Placed { market: order.market, filled: 0, resting: 0 };
             let fired = Fired { name, order, trigger, label: None, effect, waits_again: false, withheld: 0 };
-            let has_a_price =
-                first!(records, Record::Ran { entry: Entry { action: Action::Prices(_), .. }, .. } => ());
-            has_a_price.is_none().then(|| records.push(Record::Fired(fired)))
+            (!has_a_price(records)).then(|| records.push(Record::Fired(fired)))
         },
     },
     Plant {
         check: "stop_missed",
         what: "a position is liquidated while its stop waits",
-        spoil: |records, _, _| {
-            let Fill { market, taker_side: side, taker: Party { account, .. }, .. } =
-                first!(records, Record::Fill(it) => { it.taker.order = None; it.clone() })?;
-            let price = if side == Side::Sell { Price::MAX } else { 1 };
-            let trigger =
-                Trigger { kind: TriggerKind::Stop, price, entry: None, pair: None, whole_position: true };
-            let (time_in_force, self_trade) = (TimeInForce::Market, SelfTrade::CancelResting);
-            let order = Order {
-                account,
-                market,
-                side,
-                time_in_force,
-                reduce_only: true,
-                self_trade,
-                price: 1,
-                size: 0,
+        spoil: |records, _, _| pass_over_a_stop(records, |_| true, 1, 1),
+    },
+    Plant {
+        check: "stop_missed",
+        what: "a position is liquidated beyond the mark, at a price that its stop could afford",
+        spoil: |records, _, chain| {
+            let is_beyond = |fill: &Fill| {
+                let mark = chain.marks.get(usize::from(fill.market));
+                fill.taker_side == Side::Sell && mark.is_some_and(|it| fill.price < it.least)
             };
-            let stop = Stop { order, trigger, replaces: None, deadline: None, label: None, expires: None };
-            records.push(Record::Balance(BalanceChange {
-                account,
-                amount: -1,
-                balance: 0,
-                cause: Cause::Penalty,
-            }));
-            forge(records, 0, Action::PlaceStop(stop), Effect::Done)
+            (!has_a_price(records)).then(|| pass_over_a_stop(records, is_beyond, 500, 1 << 60))?
         },
     },
     Plant {
@@ -192,7 +199,7 @@ const IN_BLOCKS: &[InBlocks] = &[
                 matches!(it, Record::Fired(Fired { name, order, effect: Effect::Placed { filled: 0, resting: 0, .. }, .. })
                 if chain.stops.has(name.name()) && !order.reduce_only)
             };
-            (records.extract_if(.., |it| is_it(it)).count() > 0).then_some(())
+            leave_out(records, is_it)
         },
     },
     Plant {

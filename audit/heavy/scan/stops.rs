@@ -28,6 +28,17 @@ struct Waiting {
     has_turn: bool,
 }
 
+/// What this block has sold of one account.
+#[derive(Default)]
+struct Liquidation {
+    /// What a taker would have paid for the same fills.
+    fees: Money,
+    /// A fill that one of its stops could have had at no loss against the mark.
+    at_no_loss: Option<String>,
+    /// One that a stop's own limit allowed.
+    within_limit: Option<String>,
+}
+
 #[derive(Default)]
 pub struct Stops {
     waiting: Table<Name, Waiting>,
@@ -36,8 +47,7 @@ pub struct Stops {
     traded: Table<Name, ()>,
     /// The markets in which an order has filled in this block, so that stops could fire there.
     trading: Table<MarketId, ()>,
-    /// The accounts that this block has liquidated at a price that one of their stops would have taken.
-    passed_over: Table<AccountId, String>,
+    liquidated: Table<AccountId, Liquidation>,
     traded_at: Table<MarketId, Time>,
     /// The blocks have shown rules 5, under which a stop that has fired is tried again wherever the mark is.
     pub must_finish: bool,
@@ -137,30 +147,43 @@ impl Stops {
         }
     }
 
-    pub fn before_liquidating(&mut self, fill: &Fill, marks: &[Mark]) {
+    pub fn before_liquidating(&mut self, fill: &Fill, marks: &[Mark], found: &mut Findings) {
         let mark = &marks[usize::from(fill.market)].now();
+        let sold = self.liquidated.entry(fill.taker.account).or_default();
+        sold.fees += mark.taker_fee(fill);
         for (name, waiting) in &self.waiting {
-            let Order { account, market, ref side, .. } = waiting.stop.order;
-            let would_fill =
-                |order: Order| side.sign() * (i64::from(order.price) - i64::from(fill.price)) >= 0;
-            let is_passed_over = (account, market, side)
-                == (fill.taker.account, fill.market, &fill.taker_side)
-                && waiting.is_due(name.0, &self.traded, mark, self.must_finish)
-                && waiting.closing(0, mark).is_some_and(would_fill);
-            if is_passed_over {
-                self.passed_over.insert(account, format!("{fill:?} came before {waiting:?}"));
+            let own @ Order { account, market, side, .. } = &waiting.stop.order;
+            if (*account, *market, side) != (fill.taker.account, fill.market, &fill.taker_side)
+                || !waiting.is_due(name.0, &self.traded, mark, self.must_finish)
+            {
+                continue;
+            }
+            found.count("liquidating fills beside a stop that was due", true);
+            let allows = |order: &Order| side.sign() * (i64::from(order.price) - i64::from(fill.price)) >= 0;
+            let allows_within = |bps| waiting.closing(bps, mark).is_some_and(|order| allows(&order));
+            let is_within_limit = match own.time_in_force {
+                TimeInForce::Market => allows_within(own.price),
+                _ => own.reduce_only && allows(own),
+            };
+            let how = Some(format!("{fill:?} came before {waiting:?}"));
+            if allows_within(0) {
+                sold.at_no_loss = how;
+            } else if is_within_limit && mark.has_no_pending_price() {
+                sold.within_limit = how;
             }
         }
     }
 
-    /// A bankrupt account's margin allows its stops nothing. A penalty shows that it was solvent.
-    pub fn penalise(&self, account: AccountId, found: &mut Findings) {
-        let how = self.passed_over.get(&account);
+    /// A stop may lose what a liquidation may, less its fee. A penalty is paid from what that left, so any penalty shows
+    /// that the account was solvent, and one above the fees that its stop could afford the price.
+    pub fn penalise(&self, account: AccountId, penalty: Money, found: &mut Findings) {
+        let Some(sold) = self.liquidated.get(&account) else { return };
+        let how = sold.at_no_loss.as_ref().or(sold.within_limit.as_ref().filter(|_| penalty > sold.fees));
         found.require(how.is_none(), "stop_missed", || format!("{how:?}"));
     }
 
     pub fn seal(&mut self, books: &Books, marks: &[Mark], money: &Ledgers, now: Time, found: &mut Findings) {
-        self.passed_over.clear();
+        self.liquidated.clear();
         let trading = std::mem::take(&mut self.trading);
         for (name, waiting) in &mut self.waiting {
             let Order { account, market, reduce_only, ref side, .. } = waiting.stop.order;
