@@ -51,6 +51,6 @@ overload that is sliced only in part, which is 5 messages, and the joining of tw
 
 **What it still cannot see.**
 
-- A holder is over its share throughout only if it sends in every 100 ms. One that sends 200 twice a second may be starved, and no promise is broken.
+- A holder that sends pulses of single messages, over 100 ms apart, is not over its share throughout. [One that sends large messages is](bugs/testing/seldom-sender-starved-unseen.md).
 - A late throttle is timed from the `arrived` that the venue reports, and a cancel that is held and then refused as `unavailable` is not timed at all.
 - No stop order exists yet, so nothing checks its cost.

@@ -16,3 +16,5 @@
 | CI had lost real disks, new cases and the check of the ambushes | [ci-lost-coverage](ci-lost-coverage.md) |
 | Nine tests failed a right venue on a starved machine | [tests-on-a-starved-machine](tests-on-a-starved-machine.md) |
 | The audit under load failed right venues, and could miss stops that never fired | [audit-under-load-needed-luck](audit-under-load-needed-luck.md) |
+| The checker let each copy of one key use share | [twin-was-admitted-twice](twin-was-admitted-twice.md) |
+| The checker did not judge a holder that sends large messages seldom | [seldom-sender-starved-unseen](seldom-sender-starved-unseen.md) |

@@ -42,6 +42,27 @@ struct Open {
     copy: Transmission,
 }
 
+/// The keys that have lately run, by their [`short_name`].
+#[derive(Default)]
+struct Runs {
+    young: HashSet<u64>,
+    old: HashSet<u64>,
+    young_until_us: Micros,
+}
+
+impl Runs {
+    /// A key's lifetime.
+    const KEPT_US: Micros = 10 * SECOND_US;
+
+    /// Notes a copy that seems to have run, and says whether it is its key's first.
+    fn note(&mut self, sent_us: Micros, name: u64) -> bool {
+        if sent_us >= self.young_until_us {
+            (self.old, self.young_until_us) = (std::mem::take(&mut self.young), sent_us + Self::KEPT_US);
+        }
+        self.young.insert(name) && !self.old.contains(&name)
+    }
+}
+
 struct Intake<'a> {
     run: &'a Run<'a>,
     stream: u16,
@@ -49,6 +70,7 @@ struct Intake<'a> {
     closed: HashSet<ConnectionId>,
     /// Keys that a look-up found to have run.
     found: HashSet<OrderRef>,
+    runs: Runs,
     by_key: SpillWriter<'a, KeyRecord>,
     by_second: SpillWriter<'a, Offer>,
     summary: Summary,
@@ -69,6 +91,7 @@ pub(crate) fn read(
         open: HashMap::default(),
         closed: HashSet::default(),
         found: HashSet::default(),
+        runs: Runs::default(),
         by_key: by_key.writer(),
         by_second: by_second.writer(),
         summary: Summary::default(),
@@ -179,6 +202,9 @@ impl Intake<'_> {
             let held_us = if was_released { self.run.faults.held_us(copy.sent_us, copy.gateway) } else { 0 };
             // Its key had run before it was sent, so any steps and any cut were an earlier copy's.
             let is_retold = matches!(copy.end, End::Outcome { outcome, .. } if outcome.height <= copy.seen);
+            let (is_in, throttled) =
+                (admitted || matches!(copy.end, End::Outcome { .. }), !is_retold && copy.end.is_throttled());
+            let ran = is_in && !is_retold && self.runs.note(copy.sent_us, short_name(name));
             let offer = Offer {
                 sent_us: offset_us,
                 copy: copy.number,
@@ -187,11 +213,12 @@ impl Intake<'_> {
                 name: short_name(name),
                 held_us: held_us.try_into().unwrap_or(u32::MAX),
                 list_price: cost.try_into().unwrap_or(u16::MAX),
-                cost,
-                ran: !is_retold && (admitted || matches!(copy.end, End::Outcome { .. })),
+                // A key runs once. So any other copy that gets in is a duplicate, though its reply may not say so.
+                cost: if is_in && !ran && !throttled { 0 } else { cost },
+                ran,
                 admitted,
                 cut: false,
-                throttled: !is_retold && copy.end.is_throttled(),
+                throttled,
                 served: self.run.is_served(sender),
                 unjudged: (copy.end == End::Unheard && !admitted)
                     || self.run.faults.excuse(copy.sent_us, copy.gateway),

@@ -36,7 +36,7 @@
 //! # Limits
 //!
 //! - It samples. Windows move in steps of 1 ms for the idle test, and of 100 ms for `unfair`. A holder is
-//!   over its share throughout if it is in each 100 ms.
+//!   over its share throughout if it is in each 100 ms, but for gaps that its large messages fill.
 //! - In the exceptions to `unfair`, "over 200 ms" is any three slices, or one stretch as measured in steps of
 //!   10 ms. A holder's rate is its part, spread evenly.
 //! - The bounds for the whole of a steady overload are the sums of those of its windows, laid end to end from its start,

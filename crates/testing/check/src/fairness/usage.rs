@@ -82,8 +82,21 @@ impl Traffic {
     }
 
     /// What `usage` offered in one tenth of a second.
-    pub fn offered_in(&self, usage: &Usage, tenth: usize) -> f64 {
+    fn offered_in(&self, usage: &Usage, tenth: usize) -> f64 {
         usage.sum(self.slices.of(tenth..tenth + 1), |cost| cost.offered)
+    }
+
+    /// Whether its offers stay above this much in each tenth. A large message cannot be sent in parts, so it fills a gap for
+    /// as long as its further parts would.
+    pub fn stays_over(&self, usage: &Usage, tenths: Range<usize>, limit: f64) -> bool {
+        let slices = self.slices.of(tenths.clone());
+        let largest = usage.slices[slices.clone()].iter().map(|it| it.largest_list_price).fold(1, u16::max);
+        let mut gaps = tenths.clone().scan(0.0, |length, tenth| {
+            *length = if self.offered_in(usage, tenth) > limit { 0.0 } else { *length + 1.0 };
+            Some(*length)
+        });
+        gaps.all(|length| length == 0.0 || length * limit < f64::from(largest - 1))
+            && usage.sum(slices, |it| it.offered) > limit * tenths.len() as f64
     }
 
     /// Whether its offers stay at or below each tenth's limit for over 200 ms: in three of the tenths, or for one

@@ -62,7 +62,7 @@ impl<'a> Window<'a> {
             || holders.clone().any(eases_off);
         let slice_levels: Option<Vec<f64>> = is_sliced.then(|| self.each_slice().map(level).collect());
         let stays_over = |&(_, weight, usage): &(HolderId, f64, &Usage)| {
-            self.tenths.clone().all(|tenth| self.traffic.offered_in(usage, tenth) > rate_per_tenth(weight))
+            self.traffic.stays_over(usage, self.tenths.clone(), rate_per_tenth(weight))
         };
         let due = |(holder, weight, usage): (HolderId, f64, &Usage)| {
             let costs = &usage.slices[self.slices.clone()];

@@ -94,6 +94,17 @@ fn each_admitted_copy_over_the_floor_excuses_one_under_it() {
 }
 
 #[test]
+fn a_key_is_admitted_once_though_each_copy_is_told_that_it_ran() {
+    let mut script = Script::new();
+    busy_at(&mut script, 5 * T);
+    script.refuse(5 * T, MAKER, THROTTLED);
+    let entry = script.run(5 * T, MAKER, junk_cancel(), DONE);
+    (0..60).for_each(|_| _ = script.answer(5 * T, &entry, outcome(next(5 * T), DONE)));
+    script.refuse(5 * T, MAKER, THROTTLED);
+    assert_eq!(wrong_throttles(&script), 2);
+}
+
+#[test]
 fn a_burst_may_not_be_refused_whole() {
     let mut script = burst_with_throttles(46);
     (0..200).for_each(|_| _ = script.refuse(5 * T, MAKER, THROTTLED));

@@ -263,11 +263,18 @@ fn only_messages_within_their_share_raise_the_most_to_admit() {
 /// The maker's share is 55 a second. It offers a message of 200 in each 100 ms, and gets those that `admits`. The taker
 /// gets the rest of the capacity.
 fn with_large_messages(end_us: Micros, admits: impl Fn(Micros) -> bool) -> Script {
+    with_large_messages_every(100 * MS, end_us, admits)
+}
+
+fn with_large_messages_every(gap_us: Micros, end_us: Micros, admits: impl Fn(Micros) -> bool) -> Script {
     let mut script = Script::new();
     script.facts.end_us = end_us;
     script.facts.weights.push((HolderId(TAKER.0), 17));
     for at_us in (0..end_us).step_by(100 * MS as usize) {
         offer(&mut script, at_us, TAKER, 200, 94);
+        if at_us % gap_us > 0 {
+            continue;
+        }
         let orders = vec![OrderRef { sender: MAKER, key: Key::default() }; 200];
         let entry = script.entry(at_us, MAKER, Action::CancelMany { orders });
         if admits(at_us) {
@@ -310,6 +317,13 @@ fn so_do_the_venues() {
     admitting(80, 4 * T).breaks(Unfair);
     admitting(88, 10 * T).holds();
     admitting(87, 10 * T).breaks(Unfair);
+}
+
+#[test]
+fn a_holder_that_sends_large_messages_twice_a_second_may_not_be_starved() {
+    with_large_messages_every(500 * MS, 40 * T, |at_us| at_us % (4 * T) == 0).holds();
+    with_large_messages_every(500 * MS, 40 * T, |_| false).breaks(Unfair);
+    with_large_messages_every(500 * MS, 10 * T, |at_us| at_us % (2 * T) == 0).breaks(Unfair);
 }
 
 #[test]

@@ -285,7 +285,7 @@ impl Script {
             parent = header.digest();
             Block { header, body: body.into() }
         };
-        (1..=BLOCKS).map(Height).map(block).collect()
+        (1..=BLOCKS.max(self.facts.end_us / (10 * MS) + 10)).map(Height).map(block).collect()
     }
 
     pub fn write(&self, blocks: &[Block], mut events: Recorder, mut chain: BlockRecorder) -> History {
