@@ -41,5 +41,6 @@ A worker whose lanes were dropped and are wanted again exits, like any whose lan
 Workers indexed holders by the number of shards that they had started with, so after a change neighbours shared a debt. They now
 index by holder, and their primary tells them how many siblings to wait for.
 
-**Still open.** Of six simulated changes at three times the capacity, one broke `unfair`, on `global`: twice, 2 s admitted 3,580
-where the least is 3,600. The cause is not known, and the simulator does not draw that case.
+Under the old admission, of six simulated changes at three times the capacity, one broke `unfair`, on `global`: twice, 2 s admitted 3,580
+where the least is 3,600. The cause was never found, and went with [that design](the-ledger.md). The simulator draws the case again, first in seed 50.
+All 17 such seeds below 40,000 pass, and so do 30 more that are forced onto `global`.

@@ -108,7 +108,7 @@ pub fn restart_between_continents(seed: u64) -> Outcome {
     story.judge(failure)
 }
 
-/// Changes the number of workers during an overload on `global`, which no seed draws.
+/// Changes the number of workers during an overload on `global`, which few seeds draw.
 pub fn change_shards_in_an_overload_between_continents(seed: u64) -> Outcome {
     let (mut scenario, random) = draw(seed, Profile::Overload);
     scenario.set_topology(Topology::Global);
@@ -133,10 +133,9 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     if ambush == Some(Ambush::LeaveACandidateBehind) && !seed.is_multiple_of(4) {
         scenario.retention.snapshot_every_ms = 20_000;
     }
-    // On `global`, a change in an overload can admit just under 90% of the capacity (`journal/changing-shards.md`).
     let draws_a_change =
         ambush.is_none() && matches!(profile, Profile::Storm | Profile::Calm) && seed % 4 == 3
-            || profile == Profile::Overload && seed % 200 == 50 && scenario.topology != Topology::Global;
+            || profile == Profile::Overload && seed % 200 == 50;
     if draws_a_change || ambush == Some(Ambush::ChangeShards) {
         scenario.let_shards_change();
     }
