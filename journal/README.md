@@ -32,6 +32,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | How workers find each holder's share | [admission-control](admission-control.md) |
 | The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
 | The engine keeps each holder's debt | [the-ledger](the-ledger.md) |
+| A flooder of takes is paid by its own clock | [a-flooders-clock](a-flooders-clock.md) |
+| The windows that reach past an overload's end | [an-overloads-end](an-overloads-end.md) |
 | Further copies of a key, and pulls of mass quotes, use no share | [twins-and-pulls](twins-and-pulls.md) |
 | How the engine refuses one copy | [refusing-one-attempt](refusing-one-attempt.md) |
 | Workers only thin a flood | [workers-forecast](workers-forecast.md) |

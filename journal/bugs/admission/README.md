@@ -49,3 +49,4 @@
 | A lower capacity gave the executors more work | [payment-read-every-debtor](payment-read-every-debtor.md) |
 | The seal that would have ended a flood waited for it | [seal-waited-for-a-flood](seal-waited-for-a-flood.md) |
 | On slow links, a retry behind a copy that was then refused was late | [retry-behind-a-refused-copy](retry-behind-a-refused-copy.md) |
+| A stall moved flooders' shares of takes to its start | [a-stall-moved-takers-shares](a-stall-moved-takers-shares.md) |

@@ -15,4 +15,4 @@ had in time.
 **Tests:** `costly_takers_split_the_capacity_of_a_stall_evenly`, where takers are within 5% of their mean and the venue
 admits 109%, and the engine's `steps_keep_their_turn.rs`.
 
-**Left.** On real processes takers now get 104 to 113% of an even part of the capacity (`known_issue_no_costly_taker_gets_a_tenth_*`).
+Takers still got up to 113% of their part, which was [another bug](a-stall-moved-takers-shares.md).

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::census::{Census, Period};
 use crate::counts::Counts;
 use crate::debtors::{Debt, Debtors};
+use crate::floods::{Floods, SEALS_AWAITED};
 use crate::history::{History, MEMORY_MS};
 use crate::keys::{KeyRow, Part, Rivals, overdraft};
 use crate::payment::{ALLOWANCE_MS, MOST_SPARE_MS, idle_figures, most_owed};
@@ -33,9 +34,9 @@ pub struct Row {
     /// The most credit that a recent copy had. It runs down as `due` does.
     credit_due: Amount,
     /// What it has used of that. It gets it back as it leaves its share unused.
-    drawn: Amount,
+    pub drawn: Amount,
     /// [`Figures::paid`] when it last owed nothing. It has left no later payment unused.
-    clear_at: Amount,
+    pub clear_at: Amount,
     pub seen: Period,
     pub counts: Counts,
     rivals: Rivals,
@@ -94,6 +95,9 @@ pub struct Venue {
     pub arrears: Amount,
     /// An imagined queue of all that was offered, but for what ran on credit, served at the capacity.
     pub excess: Amount,
+    /// Only while takes are being cut. Rules 4 had none, so it is encoded apart.
+    #[borsh(skip)]
+    pub floods: Option<Floods>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -110,14 +114,16 @@ pub struct Ledger {
 }
 
 /// Where a copy's holder and key stand.
-struct Standing {
-    place: Place,
-    debt: Amount,
+pub struct Standing {
+    pub place: Place,
+    pub debt: Amount,
     /// What the copy may use of the payments from while it waited.
-    credit: Amount,
+    pub credit: Amount,
     key: Option<Place>,
     /// `None` if its key has no rival.
     part: Option<Part>,
+    /// Its credit is then of what is held for it.
+    is_flooder: bool,
 }
 
 impl Venue {
@@ -129,7 +135,7 @@ impl Venue {
 
     /// The earliest that it can have arrived. It is counted at this time, since that can only help its holder.
     #[inline]
-    fn arrived_ms(&self, offer: &Offer) -> u64 {
+    pub fn arrived_ms(&self, offer: &Offer) -> u64 {
         self.stamp_ms(offer).saturating_sub(offer.waited_ms.into())
     }
 
@@ -143,15 +149,21 @@ impl Venue {
         !offer.is_pull && self.age_ms(offer) < CROWD_MS
     }
 
+    /// How long a copy may take to be judged, and be in time.
+    #[inline]
+    pub fn usual_ms(&self) -> u64 {
+        self.terms.stall_ms() / 5
+    }
+
     /// What its holder could have been paid while it waited for longer than is usual. The heavy lanes also wait
     /// because the machines are full, and such a backlog is just what must be refused.
     #[inline]
-    fn credit(&self, offer: &Offer) -> Amount {
-        let usual_ms = self.terms.stall_ms() / 5 + if offer.class == Class::Take { self.block_ms } else { 0 };
+    pub fn credit(&self, offer: &Offer) -> Amount {
+        let usual_ms = self.usual_ms() + if offer.class == Class::Take { self.block_ms } else { 0 };
         match self.age_ms(offer).min(MEMORY_MS).saturating_sub(usual_ms) {
             0 => 0,
             _ if !self.gives_credit => 0,
-            _ if offer.is_heavy && self.arrears >= 0 => 0,
+            _ if offer.is_heavy && self.arrears >= self.floods.as_ref().map_or(0, |it| it.spare) => 0,
             late_ms => self.history.paid_since(offer.class, self.now_ms - late_ms),
         }
     }
@@ -206,6 +218,7 @@ impl Ledger {
             drawn: [0; 4],
             floored: [0; 4],
             crowds,
+            floods: None,
             arrears: -terms.capacity_per_ms() * MOST_SPARE_MS,
         };
         Self { venue, holders, keys, debtors, scratch }
@@ -232,6 +245,7 @@ impl Ledger {
         let figures = &venue.figures[offer.class as usize];
         let runs = room > 0
             || venue.has_room
+                && !standing.is_flooder
                 && standing.debt
                     < venue.terms.capacity_per_ms() * ALLOWANCE_MS as i64 / Amount::from(offer.weight)
             || offer.cost == 1 && standing.part.is_some_and(|part| part.is_clear_owner)
@@ -251,10 +265,22 @@ impl Ledger {
             self.keys[at].is_flooding = true;
         }
         let per_ms = figures.level_per_ms.max(figures.floor_per_ms).saturating_mul(offer.weight.into());
-        Err(Throttle {
+        let throttle = Throttle {
             rate_per_s: (per_ms.min(venue.terms.capacity_per_ms()) * 1_000 / UNIT).max(1) as u32,
             retry_after_ms: (1 - room / figures.level_per_ms).min(LONGEST_RETRY_MS) as u32,
-        })
+        };
+        self.note_limit(&standing, offer, 0);
+        Err(throttle)
+    }
+
+    pub fn note_cut(&mut self, offer: &Offer) {
+        if offer.fixes.has(AdmissionFix::FloodKeepsItsClock) {
+            let arrived_ms = self.venue.arrived_ms(offer);
+            let floods = self.venue.floods.get_or_insert_default();
+            (floods.cut_ms, floods.ran_ms) = (self.venue.now_ms, floods.ran_ms.max(arrived_ms));
+            let standing = self.look_up(offer);
+            self.note_limit(&standing, offer, SEALS_AWAITED);
+        }
     }
 
     pub fn charge(&mut self, offer: &Offer, cost: u32) {
@@ -282,8 +308,13 @@ impl Ledger {
 
     pub fn room(&mut self, offer: &Offer) -> u32 {
         let class = offer.class as usize;
+        if offer.class == Class::Take {
+            self.follow_flood(offer, true);
+        }
         let mut standing = self.look_up_if_known(offer);
-        if let Some(it) = standing.as_mut().filter(|_| offer.fixes.has(AdmissionFix::StepsKeepTheirTurn)) {
+        if let Some(it) = standing.as_mut().filter(|it| !it.is_flooder)
+            && offer.fixes.has(AdmissionFix::StepsKeepTheirTurn)
+        {
             // What was paid while it waited is for the takes that came meanwhile, other holders' among them.
             let later = self.venue.credit(offer);
             it.credit = (it.credit - later).max(-self.holders[it.place].drawn);
@@ -305,6 +336,8 @@ impl Ledger {
     /// Finds the copy's rows, and notes that its holder and its key have been seen.
     #[inline(always)]
     fn look_up(&mut self, offer: &Offer) -> Standing {
+        let may_flood = offer.class == Class::Take && self.venue.floods.is_some();
+        let held = if may_flood { self.follow_flood(offer, false) } else { None };
         let Self { venue, holders, keys, debtors, .. } = self;
         let (figures, now) = (&venue.figures[offer.class as usize], Period::at(venue.now_ms));
         let id = Id::new(offer.holder.0, offer.class);
@@ -341,7 +374,7 @@ impl Ledger {
         let (debt, unused) = (row.debt(figures).max(0), -row.debt(figures).min(0));
         (row.due, row.drawn) = (figures.paid.wrapping_add(debt), (row.drawn - unused).max(0));
         // The copies of a backlog come in any order, so each has the credit of the oldest.
-        let own_credit = venue.credit(offer);
+        let own_credit = if held.is_some() { 0 } else { venue.credit(offer) };
         let most_credit = row.credit_due.wrapping_sub(figures.paid).max(own_credit);
         row.credit_due = figures.paid.wrapping_add(most_credit);
         row.clear_at = if debt == 0 { figures.paid } else { row.clear_at };
@@ -354,13 +387,13 @@ impl Ledger {
             true => (row.rivals.had_agents(), debt + price(offer.cost.saturating_sub(1), offer.weight)),
             false => (has_agents, debt),
         };
-        if has_agents && depth > figures.allowance / 2 {
+        if has_agents && depth - held.unwrap_or(0).min(0) > figures.allowance / 2 {
             let at =
                 keys.find_or_add(Id::new(offer.sender.0, offer.class), venue.now_ms, || KeyRow::new(figures));
             let noted = row.rivals.note(now, &mut keys[at], is_owner, figures);
             (key, part) = (Some(at), noted.map(|it| Part { is_quiet: it.is_quiet && knows_quiet, ..it }));
         }
-        Standing { place, debt, credit, key, part }
+        Standing { place, debt, credit: held.unwrap_or(credit), key, part, is_flooder: held.is_some() }
     }
 
     /// How far the holder's debt is below what this key may take it to.
@@ -393,18 +426,25 @@ impl Ledger {
     #[inline(always)]
     fn add_debt(
         &mut self,
-        &Standing { place, debt, credit, key, part }: &Standing,
+        &Standing { place, debt, credit, key, part, is_flooder }: &Standing,
         offer: &Offer,
         cost: u32,
     ) {
         let (venue, class, price) = (&mut self.venue, offer.class as usize, price(cost, offer.weight));
         let (row, figures) = (&mut self.holders[place], &venue.figures[class]);
         // Credit keeps most of the allowance free for the copies that come in time.
-        let drawn = (debt + price - figures.allowance / 5).clamp(0, price.min(credit));
-        (row.due, row.drawn) = (row.due.wrapping_add(price - drawn), row.drawn + drawn);
+        let drawn = (debt + price - figures.allowance / 5).min(price).min(credit).max(0);
+        row.due = row.due.wrapping_add(price - drawn);
         venue.owed[class] += (price - drawn) * Amount::from(offer.weight);
-        venue.arrears += drawn * Amount::from(offer.weight);
-        venue.drawn[class] += drawn * Amount::from(offer.weight);
+        if is_flooder
+            && let Some(flood) = venue.floods.as_mut().and_then(|it| it.flooders.get_mut(&offer.holder))
+        {
+            flood.advanced += drawn;
+        } else {
+            row.drawn += drawn;
+            venue.arrears += drawn * Amount::from(offer.weight);
+            venue.drawn[class] += drawn * Amount::from(offer.weight);
+        }
         venue.excess -= drawn * Amount::from(offer.weight);
         if debt == 0 && price > drawn {
             self.debtors[class].listed.push(place);
@@ -445,6 +485,8 @@ impl Ledger {
     }
 
     pub fn checksum(&mut self) -> u128 {
-        xxh3_128(&codec::encode(&(&self.venue, self.holders.checksum(), self.keys.checksum())))
+        let mut bytes = codec::encode(&(&self.venue, self.holders.checksum(), self.keys.checksum()));
+        self.venue.floods.iter().for_each(|floods| codec::append(&mut bytes, floods));
+        xxh3_128(&bytes)
     }
 }

@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | Its holder owes less than its *allowance*: one message and 100 ms of the level | Shares are max-min fair | `payment` |
 //! | It would have, had it been judged in time | The venue's own delay is no burst | `history` |
+//! | Its holder floods with takes, and had share left as it arrived | A stall moves no share | `floods` |
 //! | Its holder keeps to the *floor*, going by stamps | The contract's first test holds whatever the debts are | `counts` |
 //! | Its key has had less than its part of the holder's share | No key starves another | `keys` |
 //! | It is a cancel or an exit, and too old for a refusal to help | A maker learns in time that it must cancel again | `ledger` |
@@ -21,6 +22,7 @@ mod census;
 mod counts;
 mod debtors;
 mod fixes;
+mod floods;
 mod history;
 mod keys;
 mod ledger;
@@ -28,6 +30,8 @@ mod payment;
 mod quiet;
 mod table;
 mod tiny;
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Budgets;
@@ -141,7 +145,31 @@ pub struct Shares {
     terms: Option<Terms>,
     /// In whole messages, while it sleeps.
     owed: u64,
+    #[borsh(serialize_with = "write_ledger", deserialize_with = "read_ledger")]
     ledger: Option<Box<Ledger>>,
+}
+
+/// It follows an option's 0 and 1, which are all that rules 4 write.
+const WITH_FLOODS: u8 = 2;
+
+fn write_ledger<W: io::Write>(ledger: &Option<Box<Ledger>>, writer: &mut W) -> io::Result<()> {
+    match ledger {
+        Some(ledger) if let Some(floods) = &ledger.venue.floods => {
+            (WITH_FLOODS, ledger, floods).serialize(writer)
+        }
+        _ => ledger.serialize(writer),
+    }
+}
+
+fn read_ledger<R: io::Read>(reader: &mut R) -> io::Result<Option<Box<Ledger>>> {
+    match u8::deserialize_reader(reader)? {
+        WITH_FLOODS => {
+            let (mut ledger, floods) = <(Box<Ledger>, _)>::deserialize_reader(reader)?;
+            ledger.venue.floods = Some(floods);
+            Ok(Some(ledger))
+        }
+        tag => Option::deserialize_reader(&mut io::Read::chain(&[tag][..], reader)),
+    }
 }
 
 impl Shares {
@@ -165,7 +193,9 @@ impl Shares {
             let block_ms = venue.sealed_ms.replace(venue.now_ms).map_or(0, |last_ms| venue.now_ms - last_ms);
             // It falls slowly, since holders must pay back what their allowance falls by.
             venue.block_ms = block_ms.min(LONGEST_BLOCK_MS).max(venue.block_ms.saturating_sub(1));
+            venue.floods.iter_mut().for_each(|floods| floods.note_seal());
         }
+        self.ledger.iter_mut().for_each(|ledger| ledger.review_floods(true));
     }
 
     /// What was owed until now is forgiven, since nobody knows by whom.
@@ -212,6 +242,11 @@ impl Shares {
     pub fn charge(&mut self, offer: Offer, cost: u32) {
         self.charge_anyone(cost);
         self.ledger.iter_mut().for_each(|ledger| ledger.charge(&offer, cost));
+    }
+
+    /// A take has been cut for want of [`room`](Self::room), and charged.
+    pub fn note_cut(&mut self, offer: Offer) {
+        self.ledger.iter_mut().for_each(|ledger| ledger.note_cut(&offer));
     }
 
     /// Charges for work that no copy asked for, such as a stop's firing. It does not count as sent, so it leaves the

@@ -3,8 +3,8 @@
 //! A payment waits until it is worth a quarter of a message to each debtor, or else for 50 ms, and then most of them are
 //! [parked](crate::debtors). So its work is in proportion to what the venue is sent, however many holders there are.
 
-use tidewater_types::Class;
 use tidewater_types::fixes::AdmissionFix;
+use tidewater_types::{Class, HolderId};
 
 use crate::census::Period;
 use crate::debtors::{Debtors, fill};
@@ -24,7 +24,7 @@ const ARREARS_MS: i64 = 500;
 /// They take one in so many parts of the capacity at most, or the level would fall on holders that had drawn nothing.
 const INSTALMENT_PARTS: i64 = 12;
 /// More are forgiven.
-const MOST_ARREARS_MS: i64 = ARREARS_MS * 2 / 5;
+pub const MOST_ARREARS_MS: i64 = ARREARS_MS * 2 / 5;
 pub const MOST_SPARE_MS: i64 = 1_000;
 /// Until so much more than the capacity has been offered, or this time's worth if that is less, each holder has the allowance
 /// of one that is alone. That costs a small venue little to run.
@@ -72,6 +72,7 @@ impl Ledger {
         if per_ms < before_per_ms {
             // The machines could not have run what went unused of the old capacity.
             venue.arrears = venue.arrears.max(0);
+            venue.floods.iter_mut().for_each(|it| it.keep(per_ms, before_per_ms));
         }
         for (class, figures) in Class::ALL.into_iter().zip(&mut venue.figures) {
             figures.crowd = venue.crowds[class as usize].total(now);
@@ -100,8 +101,12 @@ impl Ledger {
     }
 
     fn pay(&mut self, span_ms: i64, fixes: Fixes) {
+        self.review_floods(false);
         let venue = &mut self.venue;
-        let (per_ms, owed) = (venue.terms.capacity_per_ms(), venue.owed);
+        let (per_ms, mut owed) = (venue.terms.capacity_per_ms(), venue.owed);
+        if venue.floods.as_ref().is_some_and(|it| !it.flooders.is_empty()) {
+            owed[Class::Take as usize] += per_ms * span_ms;
+        }
         venue.arrears = venue.arrears.clamp(-per_ms * MOST_SPARE_MS, per_ms * MOST_ARREARS_MS);
         let owed_in_all = owed.iter().sum::<Amount>();
         let instalment =
@@ -132,11 +137,19 @@ impl Ledger {
             (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
         let most_owed = most_owed(&venue.terms, venue.block_ms, class, figures.budget_per_ms);
         debtors.read(most_owed.max(supply - first), holders, figures, debts);
+        let mut flooders = venue.floods.as_mut().filter(|_| class == Class::Take).map(|it| &mut it.flooders);
+        // A flooder takes all that it is given.
+        let wants = flooders.as_ref().map(|flooders| {
+            let floods = |place| flooders.contains_key(&HolderId(holders.id(place).number()));
+            let want = |(&place, &(debt, weight))| (if floods(place) { Amount::MAX } else { debt }, weight);
+            Vec::from_iter(debtors.listed.iter().zip(&debts[1..]).map(want).chain([debts[0]]))
+        });
+        let wants = wants.as_ref().unwrap_or(debts);
         let (each, allowance_ms) =
-            (fill(supply - first, debts), allowance_ms(&venue.terms, venue.block_ms, class) as i64);
-        if fixes.has(AdmissionFix::ExactWeights) && debts.iter().any(|&(debt, _)| debt > each) {
+            (fill(supply - first, wants), allowance_ms(&venue.terms, venue.block_ms, class) as i64);
+        if fixes.has(AdmissionFix::ExactWeights) && wants.iter().any(|&(debt, _)| debt > each) {
             // What does not divide among the weights is kept for the next payment.
-            let spent: Amount = debts.iter().map(|&(debt, weight)| debt.min(each) * weight).sum();
+            let spent: Amount = wants.iter().map(|&(debt, weight)| debt.min(each) * weight).sum();
             venue.quiet_owed[class as usize] -= supply - first - spent;
         }
         figures.is_limiting = debts.iter().any(|&(debt, weight)| weight > 0 && debt >= figures.allowance);
@@ -158,6 +171,14 @@ impl Ledger {
         listed.retain(|&place| {
             let &(mut debt, weight) = debts.next().expect("each debtor has a debt");
             let least_overdraft = || price(2 + OWNERS_STEPS as u32, weight as u32);
+            let (mut kept, mut is_flooder) = (kept, false);
+            if let Some(flood) =
+                flooders.as_mut().and_then(|it| it.get_mut(&HolderId(holders.id(place).number())))
+            {
+                (flood.held, debt) = (flood.held + each, debt + each);
+                holders[place].due = holders[place].due.wrapping_add(each);
+                (kept, is_flooder) = (kept + flood.held, true);
+            }
             if debt > kept && debt > kept + least_overdraft() {
                 let overdraft = least_overdraft() + holders[place].large_debt(venue.now_ms, figures);
                 if debt > kept + overdraft {
@@ -167,14 +188,20 @@ impl Ledger {
             }
             owed += (debt - each).max(0) * weight;
             // A larger one may have to be cut.
-            let is_parked =
-                debt - each > mark.saturating_mul(PARKED_MARKS) && debt - each <= least_overdraft();
+            let is_parked = !is_flooder
+                && debt - each > mark.saturating_mul(PARKED_MARKS)
+                && debt - each <= least_overdraft();
             if is_parked {
                 parked.add(place, &mut holders[place], figures);
             }
             debt > each && !is_parked
         });
         (figures.owed, venue.owed[class as usize]) = (owed, owed);
+        let due_ms = venue.now_ms.saturating_sub(venue.usual_ms());
+        if let Some(floods) = venue.floods.as_mut().filter(|_| class == Class::Take) {
+            let unheard_ms = due_ms.saturating_sub(floods.heard_ms).min(span_ms as u64) as i64;
+            floods.spare += each * floods.weight() / span_ms * unheard_ms;
+        }
     }
 }
 

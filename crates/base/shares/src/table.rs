@@ -33,6 +33,10 @@ impl Id {
         (self.0 as usize / PAGE, self.0 as usize % PAGE)
     }
 
+    pub fn number(self) -> u32 {
+        (self.0 / 4) as u32
+    }
+
     pub fn class(self) -> usize {
         (self.0 % 4) as usize
     }
@@ -130,8 +134,13 @@ impl<R> Table<R> {
     }
 
     #[inline]
-    fn find(&self, id: Id) -> Option<Place> {
+    pub fn find(&self, id: Id) -> Option<Place> {
         self.cell(id).copied().filter(|place| place.0 < NOTE)
+    }
+
+    #[inline]
+    pub fn id(&self, place: Place) -> Id {
+        self.slots[place.0 as usize].id
     }
 
     #[inline]

@@ -383,6 +383,9 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                 let [said, twins] = [&mut shares, &mut twin].map(|it| {
                     let said = (it.judge(offer), it.room(offer), it.figures());
                     it.charge(offer, extra);
+                    if offer.class == Class::Take && said.1 < extra {
+                        it.note_cut(offer);
+                    }
                     said
                 });
                 assert_eq!(said, twins, "seed {seed}");
@@ -401,6 +404,9 @@ fn the_checksum_covers_every_byte() {
     for ms in 0..200 {
         shares.advance(START_MS + ms, terms(100), Fixes::ALL);
         _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..by_agent(cancel(2), 10 + ms as u32 % 2) });
+        let take = Offer { stamp_ms: START_MS + ms, class: Class::Take, ..cancel(3) };
+        shares.charge(take, 1);
+        shares.note_cut(take);
     }
     let (bytes, checksum) = (codec::encode(&shares), shares.checksum());
     for place in 0..bytes.len() {
@@ -437,5 +443,27 @@ fn a_lower_capacity_holds_for_takes_that_arrive_300_ms_later() {
         let room =
             shares.room(Offer { class: Class::Take, stamp_ms: START_MS + lowered_ms + 300, ..cancel(2) });
         assert!(room <= 25, "a take may spend {room}");
+    }
+}
+
+#[test]
+fn an_agent_whose_takes_are_cut_starves_neither_its_owner_nor_another_agent() {
+    let mut shares = Shares::default();
+    for ms in (0..4_000).step_by(COMMIT_MS as usize) {
+        shares.advance(START_MS + ms, terms(20_000), Fixes::ALL);
+        let take = |holder| Offer { class: Class::Take, stamp_ms: START_MS + ms - 300, ..cancel(holder) };
+        for flood in [by_agent(take(2), 100), take(3)] {
+            let steps = shares.room(flood);
+            shares.charge(flood, steps);
+            shares.note_cut(flood);
+            (0..5).for_each(|_| _ = shares.judge(flood));
+        }
+        if ms > 1_000 && ms % 100 == 0 {
+            assert_eq!(
+                [by_agent(take(2), 101), take(2)].map(|it| shares.judge(it)),
+                [Ok(()); 2],
+                "at {ms} ms"
+            );
+        }
     }
 }

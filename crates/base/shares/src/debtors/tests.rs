@@ -70,6 +70,9 @@ fn parking_changes_no_result() {
                     ..offer(holder, now_ms - random.random_range(0..100))
                 };
                 assert_eq!(shares.judge(offer), plain.judge(offer), "seed {seed}");
+                if offer.class == Class::Take && seed % 4 == 0 {
+                    [&mut shares, &mut plain].into_iter().for_each(|it| it.note_cut(offer));
+                }
             }
             assert_eq!(shares.checksum(), plain.checksum(), "seed {seed}");
         }

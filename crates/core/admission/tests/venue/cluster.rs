@@ -236,10 +236,16 @@ impl Cluster {
                     to.0 = self.layout.nearest(replica)[1];
                 }
                 let waited_us = 1_000 * (self.now_ms - sent_ms) as u32 * u32::from(self.is_stall_seen);
-                let offer = Offer { waited_us, ..Offer::new(HolderId(holder), SenderId(sender), class, 1) };
+                let offer =
+                    Offer { waited_us, ..Offer::new(HolderId(holder), SenderId(sender), class, load.cost) };
                 let lane = self.pass(to, offer);
-                let copy =
-                    Copy { sent_ms: sent_ms as u32, sender, admitted: lane.is_some(), served: load.served };
+                let copy = Copy {
+                    sent_ms: sent_ms as u32,
+                    sender,
+                    cost: load.cost,
+                    admitted: lane.is_some(),
+                    served: load.served,
+                };
                 let place = self.record.add(holder, class, copy);
                 if let Some(lane) = lane.filter(|_| self.first_come.is_none()) {
                     let way_ms = 2 + self.layout.round_trip_us(to.0, ReplicaId(0)) / 2_000;

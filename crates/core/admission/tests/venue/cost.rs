@@ -139,3 +139,24 @@ fn the_start_of_a_flood_of_costly_takes_leaves_the_venue_at_its_capacity() {
     let is_fair = used.iter().all(|part| (0.9..=1.1).contains(part));
     assert!(is_fair, "after a flood of costly takes begins, the capacity's use is {used:.2?}");
 }
+
+#[test]
+fn a_mix_of_ladders_single_orders_and_large_cancels_fills_the_capacity() {
+    for (holders, times, route) in
+        [(1, 3.0, Route::Home), (12, 1.5, Route::Home), (40, 3.0, Route::Everywhere)]
+    {
+        let loads = [(100, QUOTES, 64), (200, QUOTES, 1), (300, CANCELS, 200)].map(|(first, mix, cost)| {
+            let per_s = times * 40_000.0 / 3.0 / f64::from(cost);
+            Load::new(first..first + holders, per_s, mix).cost(cost).route(route)
+        });
+        let mut cluster = Cluster::new(CONTINENTAL, 40_000, &loads);
+        cluster.run_until(6_000);
+        for from_ms in (2_000..=4_000).step_by(100) {
+            let per_s = cluster.record.venue_admitted_per_s(from_ms..from_ms + 2_000);
+            assert!(
+                (36_000.0..=44_000.0).contains(&per_s),
+                "{per_s} from {from_ms} ms, with {holders} of each"
+            );
+        }
+    }
+}

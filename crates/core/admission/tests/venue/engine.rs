@@ -77,6 +77,9 @@ impl Engine {
         let entry = self.entry(sent_ms, offer, Admitted::Light);
         let steps = if extra > 0 { extra.min(self.shares.room(entry)) } else { 0 };
         self.shares.charge(entry, steps);
+        if steps < extra {
+            self.shares.note_cut(entry);
+        }
         steps
     }
 }

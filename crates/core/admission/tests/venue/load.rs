@@ -48,6 +48,8 @@ pub struct Load {
     pub holders: Vec<u32>,
     pub per_s: f64,
     pub mix: Mix,
+    /// The list price of each copy.
+    pub cost: u32,
     pub skew: f64,
     pub route: Route,
     /// The minted keys that sign the copies. With none, each holder signs its own.
@@ -65,6 +67,7 @@ impl Load {
             holders: holders.into_iter().collect(),
             per_s,
             mix,
+            cost: 1,
             skew: 0.0,
             route: Route::Home,
             keys: 0..0,
@@ -72,6 +75,10 @@ impl Load {
             pulse_ms: (1, 1),
             served: false,
         }
+    }
+
+    pub fn cost(self, cost: u32) -> Self {
+        Self { cost, ..self }
     }
 
     pub fn skew(self, skew: f64) -> Self {

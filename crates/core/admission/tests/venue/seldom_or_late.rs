@@ -61,10 +61,8 @@ fn costs_around_a_stall() -> [u32; 4] {
 }
 
 #[test]
-#[should_panic(expected = "over its part")]
-fn known_issue_no_costly_taker_gets_a_tenth_over_its_part_of_the_capacity_around_a_stall() {
+fn no_costly_taker_gets_a_tenth_over_its_part_of_the_capacity_around_a_stall() {
     let got = costs_around_a_stall();
-    assert!(got.iter().all(|&it| it < 11_500), "it has got worse: {got:?}");
     assert!(got.iter().all(|it| (9_000..11_000).contains(it)), "one is over its part: {got:?}");
 }
 

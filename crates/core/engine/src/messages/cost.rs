@@ -98,7 +98,8 @@ impl Engine {
 
     #[cold]
     fn charge_extra(&mut self, entry: &Entry, gateway: GatewayId, arrived: Arrival, extra: u32) {
-        if mem::take(&mut self.block.meter.is_cut) {
+        let is_cut = mem::take(&mut self.block.meter.is_cut);
+        if is_cut {
             self.block.explain(name_of(entry), gateway, Detail::CUT);
             let takes = self.shares.ledger.figures()[Class::Take as usize];
             let per_s =
@@ -110,6 +111,9 @@ impl Engine {
         };
         self.block.explain(name_of(entry), gateway, Detail::Cost(cost + extra));
         self.shares.ledger.charge(offer, extra);
+        if is_cut {
+            self.shares.ledger.note_cut(offer);
+        }
         if extra > 0 {
             self.block.meter.bill(Bill { holder, sender, class, listed: cost, extra });
         }

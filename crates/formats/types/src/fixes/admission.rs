@@ -4,6 +4,8 @@ fixes! {
     AdmissionFix:
     /// Large weights neither round a floor up nor a payment down.
     ExactWeights,
+    /// While takes are cut, a flooder is paid as its copies arrive, however late they run.
+    FloodKeepsItsClock,
     /// What runs while a large message is being paid off is owed too.
     LargeDebtGrows,
     /// The operator's cancels and exits are never refused.

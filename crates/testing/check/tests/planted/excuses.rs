@@ -99,7 +99,7 @@ fn a_key_is_admitted_once_though_each_copy_is_told_that_it_ran() {
     busy_at(&mut script, 5 * T);
     script.refuse(5 * T, MAKER, THROTTLED);
     let entry = script.run(5 * T, MAKER, junk_cancel(), DONE);
-    (0..60).for_each(|_| _ = script.answer(5 * T, &entry, outcome(next(5 * T), DONE)));
+    (0..60).for_each(|_| script.answer(5 * T, &entry, outcome(next(5 * T), DONE)));
     script.refuse(5 * T, MAKER, THROTTLED);
     assert_eq!(wrong_throttles(&script), 2);
 }
