@@ -110,7 +110,7 @@ nothing, and is silent to a peer that asks for old pieces, since three denials w
 newest pieces do not reach back to its snapshot, or if any is of another history.
 
 With 120,000 more pieces in each of seven folders, a cold start took 0.4 s twice, where a new venue's took 0.3 and 0.3.0's 2.5. But the first, which
-moved them, took 29.5 s, with all seven on one file system and a load of over 100. That move should not hold up a start, and still does.
+moved them, took 29.5 s, with all seven on one file system and a load of over 100. They now [move in the background](bugs/history/start-waited-for-the-shelves.md).
 
 ## Corner cases
 

@@ -63,6 +63,8 @@ snapshot at the switch: all seven would write at the worst moment, to spare a re
 
 ## What is left
 
+Rules 5 [take over in place](bugs/upgrade/pause-grew-with-accounts.md), so the first two hold only for later rules that need a copy.
+
 1. The pause still grows with accounts, positions and grants, which took 54 ms. At 600,000 accounts and 2.7 million orders the switch took 444 ms, in one run of that benchmark. Those
    tables must then be kept up ahead too.
 2. For the seconds of the copy an executor carries under half of its usual peak, and nothing keeps `finalize` from a busy hour.

@@ -42,6 +42,26 @@ for a bounded gain, so I left them.
 in each. Over the second 120 the engine grew by 82 MB, and by 15 now that [the index shrinks](bugs/disks/liquidation-index-kept-its-peak.md).
 In `peak-hour` it may also just have followed the number of open positions, which was not counted.
 
+## Half an hour at the brief's load
+
+`scripts/soak.py` played `soak-balanced` once, with dc56ed7f: 80,000 messages a second, 60,000 accounts and SeaweedFS as the store. The data
+folders were on tmpfs, and other work kept the load average at 100 to 400. Figures are MB, of the largest in each role.
+
+| after, minutes | 1 | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|
+| A primary's memory, with its executor | 1,226 | 1,289 | 1,750 | 1,748 | 1,748 | 1,748 | 1,748 |
+| A worker's | 136 | 152 | 151 | 147 | 147 | 147 | 147 |
+| A gateway's | 389 | 389 | 403 | 400 | 400 | 400 | 400 |
+| A replica's disk | 469 | 596 | 643 | 515 | 528 | 494 | 509 |
+| The store | 106 | 626 | 1,567 | 2,638 | 3,533 | 4,246 | 5,168 |
+
+**Nothing but the store grew with time.** A disk held 827 MB at most. From minute 9 to minute 28 no primary grew by 2 MB, and five
+stood between 1,185 and 1,253. Memory rose only in steps, while the machine was starved. In the largest, of 460 MB, that executor was over 3,000
+anchors behind. Another primary rose by 128 MB in the last minutes. A step stays, and leaves free room in which a small leak could hide.
+
+Twenty senders found no difference between what they were told and the stored past. Their 6,798 fills could be read after 0.06 s at the median, 3.9 s
+at p99 and 39 s at most. I did not trace the slow ones. Up to 16,000 messages a second were refused in three spells, so the run says nothing of latency.
+
 ## What is left, in order
 
 1. Profile at full size, with a store. Ten times this growth is 2 GB, near the 2.4 seen, but two indexers and the making of spans did not run here.

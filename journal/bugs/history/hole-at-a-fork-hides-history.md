@@ -13,5 +13,9 @@
   that were copied into it, for [the same reasons](../upgrade/fork-under-rules-2-not-recorded.md) as in a folder that was set aside.
   Serving an undone payout is worse than serving none. The files are kept. If the hole is filled by anything that lacks the
   older blocks, they are served after the next restart.
+- **Why no rule can serve one:** Take any block B of the old epoch, and two venues. One was restored to B or later. The other was restored to
+  just before B, and its clients sent the undone messages again, with their keys. Both lose the blocks up to the same height. Both folders then
+  hold the same old files, and later blocks with the same heights, times, messages and balances. B is true in one and undone in the
+  other. Once those keys are retired, only hashes tell the two apart. Each rests on the lost headers, and so on their lost input.
 - **Test:** `a_copy_that_fills_the_hole_at_a_fork_under_rules_2_shows_the_older_files_to_be_true`, which failed without the fix,
   and `an_archive_with_a_hole_at_a_fork_under_rules_2_keeps_what_lies_before_and_serves_none_of_it`, in the executor's `epochs.rs`.
