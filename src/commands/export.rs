@@ -10,7 +10,7 @@ use tidewater_runner::Replayer;
 use tidewater_runner::snapshot::Name;
 use tidewater_types::Height;
 use tidewater_types::units::Catalog;
-use tidewater_verify::{first_readable, read_blocks};
+use tidewater_verify::{first_readable, first_to_read, newest_mark, read_blocks, read_running};
 
 use super::archive::Blocks;
 use super::table::{print, remark};
@@ -25,18 +25,21 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    export(&args).with_context(|| format!("cannot export {}", args.blocks.source))?;
+    let failure = || format!("cannot export {}", args.blocks.source);
+    let files = args.blocks.open().with_context(failure)?.files;
+    read_running(&*files, || export(&args, Archive::open(files.clone())?)).with_context(failure)?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
-    let archive = blocks.open()?;
+fn export(Args { blocks, out }: &Args, archive: Archive) -> anyhow::Result<()> {
     let held = archive.numbers();
     let last = blocks.to().map_or(held.last().context("it holds no archive")?.end - 1, Height::number);
-    let snapshots = Vec::from_iter(archive.files.list()?.iter().filter_map(|(file, _)| Name::parse(file)));
+    let names = Vec::from_iter(archive.files.list()?.into_iter().map(|(name, _)| name));
+    let (snapshots, stored) =
+        (Vec::from_iter(names.iter().filter_map(|it| Name::parse(it))), newest_mark(names.iter()));
     let first = match blocks.from() {
         Some(from) => from.number(),
-        None => first_readable(&archive, &snapshots, archive.first_to_read(&held, last)?..=last),
+        None => first_readable(&archive, &snapshots, first_to_read(&archive, stored, last)?..=last),
     };
     ensure!(first <= last, "there is no block from {first} to {last}");
     let height = |number| {

@@ -99,3 +99,4 @@
 | The last 0.1 s before a crash escape the check of replayed hashes | [last-hashes-escaped-the-check](last-hashes-escaped-the-check.md) |
 | `restore` exited before its marks were on the disk | [restore-left-marks-unsynced](restore-left-marks-unsynced.md) |
 | After a store was moved, pages lacked old rows and called themselves whole | [copied-summary-hid-rows](copied-summary-hid-rows.md) |
+| `verify` called a sound replica a mismatch, and `export` of one failed now and then | [sound-replica-was-a-mismatch](sound-replica-was-a-mismatch.md) |

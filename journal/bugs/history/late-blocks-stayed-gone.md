@@ -7,3 +7,5 @@
   since each index goes on from the last. A node clears its cache when its holes change.
 - **Cost:** Two listings for each hole, for up to eight holes a span. An old hole takes long to heal.
 - **Test:** `what_a_store_has_gone_back_on_is_gone_only_until_it_turns_up`.
+- **Fates:** Only holes in blocks are tracked, so fates that are copied last were suspected of staying gone. In a trial of the cores they
+  did not. They were made again from the input, and where the store had no snapshot either, the spans waited for them.

@@ -21,6 +21,7 @@ pub struct Span {
     /// Oldest first.
     pub snapshots: Vec<Name>,
     pub numbers: RangeInclusive<u64>,
+    pub stored: Mark,
 }
 
 /// Fails if the archive has a gap, lacks its start or its end, or has a piece that does not follow from the one before.
@@ -56,6 +57,23 @@ pub fn check_beginning(files: Arc<dyn Files>, to: Option<Height>) -> Result<(), 
     }
 }
 
+/// How far the folder with these files leaves the past to the store.
+pub fn newest_mark<'a>(names: impl Iterator<Item = &'a String>) -> Mark {
+    names.filter_map(|name| Mark::parse(name)).max().unwrap_or_default()
+}
+
+/// As [`Archive::first_to_read`], but after any gap in what is `stored`. A node that was away fetches none of that, and keeps its
+/// older pieces until it has read them back.
+pub fn first_to_read(archive: &Archive, stored: Mark, last: u64) -> Result<u64, ReadError> {
+    let later_runs =
+        [Kind::Input, Kind::Records].into_iter().flat_map(|it| archive.catalog.held(it).iter().skip(1));
+    let mut held = archive.numbers();
+    later_runs
+        .filter(|run| run.start <= last.min(stored.number() + 1))
+        .for_each(|run| held.remove(0..run.start));
+    archive.first_to_read(&held, last)
+}
+
 /// Where among `numbers` a reader can begin. A node discards records and `snapshots` before their input, and those blocks can be
 /// neither run nor hashed.
 pub fn first_readable(archive: &Archive, snapshots: &[Name], numbers: RangeInclusive<u64>) -> u64 {
@@ -83,7 +101,7 @@ impl Span {
         let mut snapshots: Vec<Name> = names.iter().filter_map(|name| Name::parse(name)).collect();
         snapshots.sort_unstable();
 
-        let held = archive.numbers();
+        let (held, stored) = (archive.numbers(), newest_mark(names.iter()));
         let last = match (to, held.last(), snapshots.last()) {
             (Some(to), ..) => to,
             (None, Some(last), _) => Height(last.end - 1),
@@ -93,13 +111,13 @@ impl Span {
             (None, None, _) => return Err(VerifyError::Empty),
         };
         let run = held.get(&last.number()).ok_or(VerifyError::Missing(last))?;
-        let first = from.map_or_else(|| archive.first_to_read(&held, last.number()).map(Height), Ok)?;
+        let first = from.map_or_else(|| first_to_read(&archive, stored, last.number()).map(Height), Ok)?;
         if first.number() > last.number() || first.number() == 0 {
             return Err(VerifyError::EmptyRange(first, last));
         } else if first.number() < run.start {
             return Err(VerifyError::Missing(Height(run.start - 1)));
         }
-        let mut span = Self { archive, names, snapshots, numbers: first.number()..=last.number() };
+        let mut span = Self { archive, names, snapshots, numbers: first.number()..=last.number(), stored };
         span.check_input()?;
         if from.is_none() {
             span.check_start()?;
@@ -146,7 +164,7 @@ impl Span {
                 .map_or(u64::MAX, |it| it.start)
                 .max(self.archive.replay(Height(number))?.header.time),
         };
-        let mut end = fates.last().map_or(0, |last| last.end);
+        let (start, mut end) = (start.max(self.stored.fates_end), fates.last().map_or(0, |last| last.end));
         if let Some(name) = self.snapshots.iter().rfind(|name| name.height.number() < newest.start) {
             let replayer = Replayer::load(&*self.archive.files, &name.file())?;
             end = end.max(if replayer.engine().rules() == Rules::V1 {
@@ -185,8 +203,9 @@ impl Span {
     /// A node that discards its oldest blocks removes the genesis with them. One with a mark has left them to the store.
     fn check_start(&self) -> Result<(), VerifyError> {
         let has_genesis = self.snapshots.first().is_some_and(|name| name.height == Height(0));
-        let stored = self.names.iter().filter_map(|name| Mark::parse(name)).map(Mark::number).max();
-        if has_genesis && let Some(first) = self.late_start()?.filter(|&first| stored < Some(first - 1)) {
+        if has_genesis
+            && let Some(first) = self.late_start()?.filter(|&first| self.stored.number() < first - 1)
+        {
             return Err(VerifyError::Missing(Height(first - 1)));
         }
         Ok(())

@@ -16,10 +16,8 @@ use crate::blocks::check_link;
 use crate::ledgers::Ledgers;
 use crate::ordered::OrderCheck;
 use crate::roll_forward::check_file;
+use crate::running::read_running;
 use crate::span::Span;
-
-/// A running node may discard its oldest files just as they are read. It then begins again.
-const MOST_TRIES: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
@@ -93,20 +91,14 @@ impl Verified {
 }
 
 /// Verifies the blocks `from..=to`, and those between `from` and the snapshot before it. By default these are
-/// [all](Archive::first_to_read).
+/// [all](crate::first_to_read).
 pub fn verify(
     files: Arc<dyn Files>,
     from: Option<Height>,
     to: Option<Height>,
     mut progress: impl FnMut(&Verified),
 ) -> Result<Verified, VerifyError> {
-    for _ in 1..MOST_TRIES {
-        match verify_listed(files.clone(), from, to, &mut progress) {
-            Err(VerifyError::Unusable(error)) if is_gone(&error) => {}
-            result => return result,
-        }
-    }
-    verify_listed(files, from, to, &mut progress)
+    read_running(&*files, || verify_listed(files.clone(), from, to, &mut progress))
 }
 
 fn is_gone(error: &ReplayError) -> bool {
@@ -121,7 +113,7 @@ fn verify_listed(
     progress: &mut dyn FnMut(&Verified),
 ) -> Result<Verified, VerifyError> {
     let is_whole = from.is_none() && to.is_none();
-    let Span { archive, names, snapshots, numbers } = Span::find(files, from, to)?;
+    let Span { archive, names, snapshots, numbers, stored } = Span::find(files, from, to)?;
     let (from, to) = (Height(*numbers.start()), Height(*numbers.end()));
     let leads_to_from = |first: &u64| {
         *first <= from.number() && archive.catalog.covers(Piece::new(Kind::Input, *first..from.number() + 1))
@@ -141,7 +133,7 @@ fn verify_listed(
         }
     }
     checker.stop_replaying()?;
-    checker.check_fates(from.number() == 1)?;
+    checker.check_fates(from.number() == 1, stored.fates_end)?;
     let is_wanted =
         |name: &&String| is_whole || Piece::parse(name).is_some_and(|piece| checker.is_near(piece));
     names.iter().filter(is_wanted).try_for_each(|name| match check_file(&*archive.files, name) {
@@ -243,10 +235,10 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// The oldest fates may have been discarded, unless the archive `has_first_block`.
-    fn check_fates(&self, has_first_block: bool) -> Result<(), VerifyError> {
+    /// The oldest fates may have been discarded, unless the archive `has_first_block`. The store has those before `stored_end`.
+    fn check_fates(&self, has_first_block: bool, stored_end: u64) -> Result<(), VerifyError> {
         let held = self.archive.catalog.held(Kind::Fates);
-        let oldest = held.first().filter(|_| !has_first_block).map_or(0, |first| first.start);
+        let oldest = held.first().filter(|_| !has_first_block).map_or(0, |first| first.start).max(stored_end);
         match self.retired.iter().flat_map(|times| held.gaps(times)).find(|gap| gap.end > oldest) {
             Some(gap) => Err(VerifyError::Mismatch(format!("{} is missing", Piece::new(Kind::Fates, gap)))),
             None => Ok(()),

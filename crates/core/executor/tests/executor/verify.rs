@@ -1,15 +1,19 @@
 //! Verifying an archive.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 
 use tidewater_archive::{Archive, Kind, NewPiece, Piece};
-use tidewater_store::FakeDisk;
+use tidewater_store::{FakeBucket, FakeDisk};
 use tidewater_types::Height;
+use tidewater_types::disk::Files;
 use tidewater_types::seal::Rules;
 use tidewater_verify::{VerifyError, read_blocks, verify};
 
 use crate::history::remove;
-use crate::snapshots::damage;
+use crate::snapshots::{damage, prune};
+use crate::spans::in_spans;
 use crate::venue::frequent;
 use crate::world::{World, executor};
 
@@ -208,4 +212,92 @@ fn a_reader_of_blocks_runs_those_without_records_again_and_refuses_another_chain
         }
     });
     assert!(read(&disk).unwrap_err().to_string().contains("block 100 does not follow"));
+}
+
+/// A folder that looks like the first of `states` for so many calls, and then like the second.
+struct Changing {
+    states: [FakeDisk; 2],
+    calls: AtomicIsize,
+}
+
+impl Changing {
+    fn state(&self) -> &FakeDisk {
+        &self.states[usize::from(self.calls.fetch_sub(1, Relaxed) <= 0)]
+    }
+}
+
+impl Files for Changing {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.state().list()
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.state().read(name, offset, length)
+    }
+}
+
+#[test]
+fn files_that_come_and_go_while_a_folder_is_read_are_no_gap() {
+    let whole = archive(1);
+    let catalog = Archive::open(Arc::new(whole.clone())).unwrap().catalog;
+    let without = |place| {
+        let disk = whole.copy();
+        Kind::ALL.iter().for_each(|&kind| remove(&disk, &catalog.pieces(kind).nth(place).unwrap().0.name()));
+        disk
+    };
+    let shed = without(0);
+    remove(&shed, "snapshot-0000000000000000");
+    // A listing can miss a new piece, and see the next.
+    for states in [[without(1), whole.clone()], [without(0), shed.clone()], [whole.clone(), shed]] {
+        for calls in 0..5 {
+            let files = Changing { states: states.clone(), calls: calls.into() };
+            let verified = verify(Arc::new(files), None, None, |_| {}).unwrap();
+            assert_eq!(verified.heights(), check(&states[1], None, None).unwrap().heights());
+        }
+    }
+}
+
+#[test]
+fn what_a_returning_replica_leaves_to_the_store_is_no_gap() {
+    let (mut world, store) = (World::with_venue(2, in_spans()), Arc::new(FakeBucket::default()));
+    world.store = Some(store.clone());
+    world.trade_ms(3_000, 1);
+    let [present, away] = [0, 1].map(|replica| world.kill(executor(replica)));
+    world.start_replica(0, in_spans(), present);
+    world.trade_ms(20_000, 1);
+    prune(&mut world);
+    // It keeps its oldest pieces until it has read them back.
+    store.set_down(true);
+    world.start_replica(1, in_spans(), away.clone());
+    world.trade_ms(5_000, 1);
+    assert_eq!(world.metric(executor(1), "archive_gaps"), 0.0);
+    let disk = away.copy();
+    assert!(check(&disk, None, None).unwrap().first > Height(1_000));
+    assert_eq!(check(&disk, None, Some(100)).unwrap().first, Height(1));
+    assert!(matches!(check(&disk, Some(1), None), Err(VerifyError::Missing(_))));
+    remove(&disk, "stored-");
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(_))));
+
+    store.set_down(false);
+    for _ in 0..20 {
+        world.trade_ms(200, 1);
+        check(&away.copy(), None, None).unwrap();
+    }
+}
+
+/// With few snapshots, the fates go long before the blocks that a restart needs.
+#[test]
+fn a_replica_with_a_store_verifies_at_any_time() {
+    let retention = tidewater_executor::Retention { snapshot_every_ms: 10_000, ..in_spans() };
+    let mut world = World::with_venue(1, retention);
+    world.store = Some(Arc::new(FakeBucket::default()));
+    world.backlog.run_bytes = 100_000;
+    let disk = world.kill(executor(0));
+    world.start_replica(0, retention, disk.clone());
+    let mut first = Height(0);
+    for _ in 0..30 {
+        world.trade_ms(1_000, 1);
+        first = check(&disk.copy(), None, None).unwrap().first;
+    }
+    assert!(first > Height(100));
 }
