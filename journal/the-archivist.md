@@ -78,7 +78,8 @@ the old code, since the wait backs off, so nothing was changed there.
 
 ## The thresholds
 
-- Trading comes first. It waits for the archive only once 256 MiB are queued or 1 GiB of input is unwritten. Records,
+- Trading comes first. It waits for the archive only once 256 MiB are queued or 1 GiB of input is unwritten, or
+  sooner for [a disk that hangs](bugs/disks/hung-writes-went-unseen.md). Records,
   fates and the index are made at any load, at low priority. A node that falls 512 MiB behind with them leaves some out,
   and gets those back once it keeps up.
 - A gap never gives a wrong answer. The gateway asks other replicas, and otherwise says `unavailable`, or `too_old` if

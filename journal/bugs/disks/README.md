@@ -15,3 +15,4 @@
 | One replica's hung archive failed every read of the past at its gateways | [hung-archive-held-every-read](hung-archive-held-every-read.md) |
 | What a disk would not give for a while was called too old | [unread-piece-was-too-old](unread-piece-was-too-old.md) |
 | A nearly full archive with a gap could keep the logs from being pruned | [full-disk-kept-the-logs](full-disk-kept-the-logs.md) |
+| A primary whose writes hung grew by 12 MB a second, and was called ready | [hung-writes-went-unseen](hung-writes-went-unseen.md) |

@@ -77,3 +77,4 @@
 | A reference from 0.4.0 vouched for a payment that was never made | [old-reference-vouches-for-another](old-reference-vouches-for-another.md) |
 | The certificate's form showed a parser's error, and was wider than a small phone | [certificate-form](certificate-form.md) |
 | The manual's upgrade from before 0.4.0 left a venue on rules 4 | [manual-leaves-out-finalize](manual-leaves-out-finalize.md) |
+| A store that hung or was down went unseen until the next span | [store-was-down-unseen](store-was-down-unseen.md) |

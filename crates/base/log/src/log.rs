@@ -192,6 +192,11 @@ impl Log {
         self.sync_time.follow(now_us, woke_us, self.syncing.front().map(|&(_, position)| position))
     }
 
+    /// When [`Log::time_syncs`] first saw the sync that is running.
+    pub fn syncing_since_us(&self) -> Option<Micros> {
+        self.sync_time.running_since_us()
+    }
+
     pub fn can_sync(&self) -> bool {
         self.syncing.is_empty() && !self.group.is_empty()
     }

@@ -21,6 +21,10 @@ pub(crate) struct SyncTime {
 }
 
 impl SyncTime {
+    pub fn running_since_us(&self) -> Option<Micros> {
+        self.running.map(|(_, began_us)| began_us)
+    }
+
     pub fn follow(&mut self, now_us: Micros, woke_us: Micros, running: Option<Position>) -> Micros {
         let known_us = if now_us < self.last.1 { self.last.0 } else { 0 };
         let mut running_us = self.running.map(|(position, began_us)| {

@@ -17,7 +17,7 @@ use tidewater_policy::planted::Bug;
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Replicas, Start, Term};
-use tidewater_types::disk::Disk;
+use tidewater_types::disk::{Disk, HUNG_US};
 use tidewater_types::machine::Halt;
 
 use crate::custody::Custody;
@@ -346,6 +346,10 @@ impl Chain {
 
     pub fn time_syncs(&mut self, now_us: Micros, woke_us: Micros) -> Micros {
         self.log.time_syncs(now_us, woke_us)
+    }
+
+    pub fn is_disk_hung(&self, now_us: Micros) -> bool {
+        self.log.syncing_since_us().is_some_and(|since_us| now_us >= since_us + HUNG_US)
     }
 
     pub fn collect_syncs(&mut self) -> io::Result<()> {

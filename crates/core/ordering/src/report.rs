@@ -74,6 +74,9 @@ impl Primary {
     fn waiting_for(&self, now_us: Micros) -> Option<String> {
         let (view, chain) = (&self.view, &self.view.chain);
         let others = view.peers.heard(now_us);
+        if chain.is_disk_hung(now_us) {
+            return Some("its log's disk, whose writes hang".into());
+        }
         if let Some(visit) = &self.visit {
             return Some(visit.complaint());
         }

@@ -4,6 +4,11 @@
 use std::io::{self, Read, Seek, Write};
 use std::sync::Arc;
 
+use crate::Micros;
+
+/// A disk that has finished no write for this long is taken to hang.
+pub const HUNG_US: Micros = 10_000_000;
+
 /// Names a request. Requests to one disk complete in order, so tickets rise.
 pub type Ticket = u64;
 

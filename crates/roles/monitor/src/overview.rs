@@ -226,6 +226,9 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
             warnings.push(warning.into());
         }
     }
+    if now.metrics("archive_store_up", &[]).any(|(_, it)| it.value == 0.0) {
+        warnings.push("Some nodes cannot copy new blocks to the store: see their logs.".into());
+    }
     warnings
 }
 

@@ -87,3 +87,16 @@ fn a_node_with_a_wrong_clock_or_other_members_is_named_as_a_problem() {
         assert_eq!(warnings.concat().contains("worker-2-0 has a clock"), name == "wall_clock_seconds");
     }
 }
+
+#[test]
+fn a_store_that_is_down_is_warned_of_though_no_span_is_due() {
+    for is_up in [true, false] {
+        let (cluster, mut now) = venue();
+        now.reports.get_mut(&NodeId::Executor(ReplicaId(2))).unwrap().status.add(
+            "archive_store_up",
+            &[],
+            is_up.into(),
+        );
+        assert_eq!(Overview::new(&cluster, &now, &now).warnings.concat().contains("the store"), !is_up);
+    }
+}

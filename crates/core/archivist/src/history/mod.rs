@@ -15,6 +15,7 @@
 //! | No block comes for a second | All that is in memory becomes pieces |
 //! | 512 MiB wait in memory | The oldest records and fates are left out. They are fetched or replayed once 10 s have passed without that |
 //! | 1 GiB of input waits | This executor waits for its disk, and gateways move to another |
+//! | The disk takes no input for 10 s | The node is not ready, and waits so once 128 MiB are in memory |
 //! | A node jumped by a snapshot, or lost its disk | It trades at once, and fetches what it lacks: from its peers, then from the store, then by replay |
 //! | A piece is damaged | Likewise. Each read is checked, and so are all pieces in turn, at up to 8 MB/s |
 //! | A read fails for a cause that may pass | The reader is told `unavailable`, and the piece stays |
@@ -426,6 +427,9 @@ impl History {
     }
 
     pub fn describe(&self, newest: u64, status: &mut Status) {
+        if self.writer.is_hung {
+            status.waiting_for = Some("its archive's disk, whose writes hang".to_owned());
+        }
         let gaps = self.gaps(newest);
         for kind in Kind::ALL {
             let label = [("kind", kind.name())];
@@ -448,7 +452,7 @@ impl History {
             self.writer.unarchived().filter_map(|run| run.replays.front().zip(run.replays.back()));
         let waiting_ms: u64 = waiting_ms.map(|(a, b)| b.header.time.saturating_sub(a.header.time)).sum();
         status.add("archive_lag_seconds", &[], waiting_ms as f64 / 1e3);
-        status.add("archive_backlog_bytes", &[], self.writer.runs().map(Run::bytes).sum::<usize>() as f64);
+        status.add("archive_backlog_bytes", &[], self.writer.bytes() as f64);
         status.add("archive_deferred_blocks_total", &[], self.writer.given_up as f64);
         status.add("archive_damaged_pieces", &[], damaged as f64);
         status.add("archive_damage_found_total", &[], self.damaged_total as f64);

@@ -15,7 +15,7 @@ use std::{io, mem};
 use tidewater_archive::{Catalog, Input, Kind, NewPiece};
 use tidewater_runner::Sealed;
 use tidewater_types::Micros;
-use tidewater_types::disk::{Disk, Ticket};
+use tidewater_types::disk::{Disk, HUNG_US, Ticket};
 use tidewater_types::peer::Replay;
 
 use super::local::Writes;
@@ -31,11 +31,13 @@ pub struct Backlog {
     pub derived_bytes: usize,
     /// Execution waits beyond this.
     pub input_bytes: usize,
+    /// And beyond this much of all kinds, while the disk hangs.
+    pub hung_bytes: usize,
 }
 
 impl Default for Backlog {
     fn default() -> Self {
-        Self { run_bytes: 32 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30 }
+        Self { run_bytes: 32 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30, hung_bytes: 128 << 20 }
     }
 }
 
@@ -60,6 +62,9 @@ pub struct Writer {
     pub given_up: u64,
     /// Since this was last cleared.
     pub has_given_up: bool,
+    /// When the disk last took a piece of input, or had all of the tail that it was given.
+    wrote_us: Option<Micros>,
+    pub is_hung: bool,
 }
 
 impl Writer {
@@ -77,6 +82,8 @@ impl Writer {
             derived: Writes::default(),
             given_up: 0,
             has_given_up: false,
+            wrote_us: None,
+            is_hung: false,
         }
     }
 
@@ -102,7 +109,10 @@ impl Writer {
     /// Writes the tail once some input has been only in memory for `wait_us`. Returns when to call again.
     pub fn save_tail(&mut self, catalog: &Catalog, wait_us: Micros, now_us: Micros) -> io::Result<Micros> {
         let since_us = self.tail.unsaved_since_us().or(self.newest.as_ref().map(|&(since_us, _)| since_us));
-        match (self.tail.is_writing()?, since_us) {
+        let is_writing = self.tail.is_writing()?;
+        self.wrote_us.take_if(|_| !is_writing);
+        self.is_hung = now_us >= *self.wrote_us.get_or_insert(now_us) + HUNG_US;
+        match (is_writing, since_us) {
             (false, Some(since_us)) if now_us < since_us + wait_us => return Ok(since_us + wait_us),
             (false, Some(_)) => {
                 self.end_stretch();
@@ -137,8 +147,12 @@ impl Writer {
         self.writing_input.push_back((ticket, run));
     }
 
+    pub fn bytes(&self) -> usize {
+        self.runs().map(Run::bytes).sum()
+    }
+
     fn is_full(&self) -> bool {
-        self.runs().map(Run::bytes).sum::<usize>() > self.backlog.derived_bytes
+        self.bytes() > self.backlog.derived_bytes
     }
 
     fn note_given_up(&mut self, run: &Run) {
@@ -167,6 +181,7 @@ impl Writer {
     /// Passes on the runs whose input is on the disk.
     pub fn settle_input(&mut self, completed: Ticket, background: &mut dyn Disk, catalog: &Catalog) {
         while let Some((_, run)) = self.writing_input.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            self.wrote_us = None;
             self.tail.release(run.piece(Kind::Input).expect("a run that was cut has a block").end);
             if run.blocks.is_empty() {
                 self.free(run);
@@ -218,5 +233,6 @@ impl Writer {
 
     pub fn is_backed_up(&self) -> bool {
         self.writing_input.iter().map(|(_, run)| run.input_bytes).sum::<usize>() > self.backlog.input_bytes
+            || self.is_hung && self.bytes() > self.backlog.hung_bytes
     }
 }

@@ -49,6 +49,8 @@ pub struct Mirror {
     /// `None` before the first turn has ended.
     is_reachable: Option<bool>,
     warned_us: Micros,
+    /// The store had every piece from before this, when the last turn began.
+    whole_us: Micros,
     lag_us: Micros,
     pub troubles: Troubles,
 }
@@ -74,6 +76,7 @@ impl Mirror {
             must_confirm: false,
             is_reachable: None,
             warned_us: 0,
+            whole_us: 0,
             lag_us: 0,
             troubles: Troubles::default(),
         }
@@ -142,8 +145,12 @@ impl Mirror {
             self.turn_us = if result.is_ok() && remote.has_more { now_us } else { now_us + TURN_EVERY_US };
             (self.remote, self.is_reachable) = (remote, Some(result.is_ok()));
         }
+        if self.turn.is_some() {
+            self.lag_us = now_us - self.whole_us;
+            return;
+        }
         // A node that has yet to get a snapshot would list the whole past.
-        if self.turn.is_some() || now_us < self.turn_us || newest == Height(0) {
+        if now_us < self.turn_us || newest == Height(0) {
             return;
         }
         // Until its first new block, a restored node cannot say whose history it is.
@@ -157,7 +164,8 @@ impl Mirror {
         if self.intruded.take() == Some((self.remote.epoch, self.remote.attempt)) {
             self.remote.move_on();
         }
-        self.lag_us = self.remote.since_us.values().min().map_or(0, |since_us| now_us - since_us);
+        self.whole_us = self.remote.since_us.values().copied().fold(now_us, Micros::min);
+        self.lag_us = now_us - self.whole_us;
         let store =
             Arc::new(Attempt { store: self.store.clone(), prefix: attempt_prefix(self.remote.attempt) });
         let (local, wanted) = (history.archive(), self.wanted.take());

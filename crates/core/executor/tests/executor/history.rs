@@ -210,13 +210,34 @@ fn a_slow_disk_costs_trading_nothing_and_the_records_are_made_again_by_replay() 
 #[test]
 fn memory_is_bounded_when_the_disk_takes_nothing() {
     let mut world = World::with_venue(1, frequent());
-    world.backlog = Backlog { run_bytes: 20_000, derived_bytes: 100_000, input_bytes: 300_000 };
+    world.backlog =
+        Backlog { run_bytes: 20_000, derived_bytes: 100_000, input_bytes: 300_000, ..Backlog::default() };
     restart(&mut world, frequent());
     world.node(NODE).disk_stalled = true;
     world.trade_ms(5_000, 20);
     assert!(world.metric(NODE, "archive_backlog_bytes") < 600_000.0);
     world.node(NODE).disk_stalled = false;
     world.run_ms(12_000);
+    world.assert_agreed();
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn a_node_whose_writes_hang_soon_waits_for_its_disk() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog.hung_bytes = 400_000;
+    restart(&mut world, frequent());
+    world.node(NODE).disk_stalled = true;
+    world.trade_ms(9_000, 20);
+    assert_eq!(world.header(NODE).height, world.next.height);
+    let [sooner, later] = [2_000, 5_000].map(|span_ms| {
+        world.trade_ms(span_ms, 20);
+        world.metric(NODE, "archive_backlog_bytes")
+    });
+    assert_eq!(sooner, later);
+    assert!(world.status(NODE).waiting_for.unwrap().contains("whose writes hang"));
+    world.node(NODE).disk_stalled = false;
+    world.run_ms(2_000);
     world.assert_agreed();
     world.assert_whole(NODE);
 }

@@ -281,3 +281,14 @@ fn a_node_is_still_fetching_while_the_store_that_may_have_its_gap_is_down() {
     assert_eq!(world.metric(ARCHIVE, "archive_fetching"), 0.0);
     world.assert_whole(executor(0));
 }
+
+#[test]
+fn the_copy_falls_behind_while_a_request_to_the_store_hangs() {
+    let (mut world, _) = venue(1, frequent());
+    world.trade_ms(3_000, 1);
+    for (hangs, lag_s) in [(true, 18.0..25.0), (false, 0.0..3.0)] {
+        world.node(executor(0)).disk.hold_tasks(hangs);
+        world.trade_ms(20_000, 1);
+        assert!(lag_s.contains(&world.metric(executor(0), "archive_store_lag_seconds")));
+    }
+}

@@ -1,5 +1,7 @@
 //! A primary that is paused many times a second blames nobody for those pauses, but must still notice a failure.
 
+use tidewater_types::machine::Machine;
+
 use crate::venue::{ALL, Venue};
 
 /// How long it takes for a new leader to get an anchor committed, while `limping` run for 5 ms in every 35.
@@ -47,4 +49,16 @@ fn a_leader_keeps_its_term_while_all_limp() {
         venue.run(5);
     }
     assert_eq!(venue.proposed.id.term, term);
+}
+
+#[test]
+fn a_primary_whose_writes_hang_is_not_ready() {
+    let mut venue = Venue::running();
+    let at = venue.cast()[3];
+    for (hangs, span_ms) in [(true, 10_500), (false, 500)] {
+        venue.replicas[at].disk_hangs = hangs;
+        venue.run(span_ms);
+        let waiting_for = venue.replicas[at].primary.status(venue.now()).waiting_for;
+        assert_eq!(waiting_for.is_some_and(|it| it.contains("its log's disk")), hangs);
+    }
 }

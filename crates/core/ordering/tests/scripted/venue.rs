@@ -27,6 +27,7 @@ pub struct Replica {
     /// Its newest vertex, heard or not.
     pub said: Vertex,
     pub is_paused: bool,
+    pub disk_hangs: bool,
     /// The anchors that it asks for do not come.
     pub fetches_in_vain: bool,
     /// The link that it has taken up to each other replica.
@@ -77,6 +78,7 @@ impl Replica {
             differ: Differ::default(),
             said,
             is_paused: false,
+            disk_hangs: false,
             fetches_in_vain: false,
             sessions: [0; REPLICAS],
         }
@@ -207,7 +209,9 @@ impl Venue {
                 }
             }
             replica.primary.poll(now, &mut out).unwrap_or_else(|halt| panic!("replica {at} halts: {halt}"));
-            replica.disk.settle();
+            if !replica.disk_hangs {
+                replica.disk.settle();
+            }
             outboxes.push((at, out));
         }
         for (at, out) in outboxes {
