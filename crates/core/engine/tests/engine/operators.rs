@@ -198,6 +198,20 @@ fn the_reader_and_named_keys_get_the_operators_answer_about_working_orders() {
     assert_eq!([ask(ann), ask(SenderId::READER)], [ask(ROOT), ask(ROOT)]);
 }
 
+/// Rules 4 kept only a hash of the reference. It is paid once more, and no more.
+#[test]
+#[should_panic(expected = "known issue: it is paid again")]
+fn known_issue_a_payment_of_rules_4_with_an_unseen_character_inside_is_known_by_its_clean_text() {
+    let mut venue = Venue::under(seal::Rules(4));
+    venue.open(0);
+    assert!(run(&mut venue, ROOT, credit(100, "wire\u{200b}42")).is_ok());
+    venue.engine = tidewater_engine::Successor::of(venue.engine.snapshot()).finish(seal::Rules(5));
+    let [exact, clean, again] =
+        ["wire\u{200b}42", "wire42", "wire42"].map(|text| run(&mut venue, ROOT, credit(100, text)).err());
+    assert_eq!([exact, again], [Some(ReferenceUsed); 2]);
+    assert_eq!(clean, Some(ReferenceUsed), "known issue: it is paid again");
+}
+
 #[test]
 fn payments_of_rules_4_still_count_and_vouch_only_for_what_is_known_of_them() {
     let mut venue = Venue::under(seal::Rules(4));

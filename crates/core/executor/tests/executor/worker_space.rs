@@ -129,17 +129,26 @@ fn room_on_nearly_full_disks_comes_back_when_a_flood_ends() {
     assert_eq!(world.policies.last().unwrap().1, 16_000);
 }
 
+/// What a gateway hears as the disks fill, and get room again.
+fn told_of_full_disks(rules: seal::Rules) -> Vec<bool> {
+    let mut world = World::with_venue_under(rules, 1, frequent());
+    world.take_inbox();
+    for disks_full in [true, false] {
+        world.next.seal.disks_full = disks_full;
+        world.run_ms(50);
+    }
+    let told = |(_, message)| if let peer::ToGateway::DisksFull(_, it) = message { Some(it) } else { None };
+    world.inbox.drain(..).filter_map(told).collect()
+}
+
 #[test]
 fn gateways_are_told_of_nearly_full_disks_once_all_can_read_that() {
-    for (rules, expected) in [(seal::Rules::V4, vec![]), (seal::Rules::V5, vec![true, false])] {
-        let mut world = World::with_venue_under(rules, 1, frequent());
-        world.take_inbox();
-        for disks_full in [true, false] {
-            world.next.seal.disks_full = disks_full;
-            world.run_ms(50);
-        }
-        let told =
-            |(_, message)| if let peer::ToGateway::DisksFull(_, it) = message { Some(it) } else { None };
-        assert_eq!(Vec::from_iter(world.inbox.drain(..).filter_map(told)), expected);
-    }
+    assert_eq!([seal::Rules::V4, seal::Rules::V5].map(told_of_full_disks), [vec![], vec![true, false]]);
+}
+
+/// One of release 0.4.0 would close the link.
+#[test]
+#[should_panic(expected = "known issue: they are not told")]
+fn known_issue_before_finalize_gateways_can_tell_nearly_full_disks_from_a_throttle() {
+    assert_eq!(told_of_full_disks(seal::Rules::V4), [true, false], "known issue: they are not told");
 }

@@ -169,23 +169,41 @@ fn only_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock_and_only_so_many() {
     assert_eq!([0, 60_000].map(early_cancels_let_in), [8_192, 256]);
 }
 
-/// After an outage of 6 minutes. Each has a time of its own, at least this far behind the wall clock.
-fn early_cancels_let_in(age_ms: u64) -> usize {
+/// Rules 4 would reject it for good.
+#[test]
+#[should_panic(expected = "known issue: it is refused")]
+fn known_issue_before_finalize_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock() {
+    let (mut rig, wall_ms) = after_an_outage_of_6_minutes();
+    let venue_ms = rig.venue_ms();
+    assert!(lets_a_cancel_in(&mut rig, wall_ms, venue_ms, true));
+    assert!(lets_a_cancel_in(&mut rig, wall_ms, wall_ms, true), "known issue: it is refused");
+}
+
+fn lets_a_cancel_in(rig: &mut Rig, wall_ms: u64, created: u64, is_link: bool) -> bool {
+    let entry = Entry { key: Key::new(created, 0), ..rig.cancel() };
+    rig.now.wall_ms = wall_ms;
+    match is_link {
+        true => rig.gateway.submit_for_link(rig.now, CLIENT, 1, entry, Default::default()),
+        false => rig.submit(1, &entry),
+    }
+    rig.settle();
+    !rig.verdicts().contains(&(1, Verdict::Refused(Refusal::KeyInFuture)))
+}
+
+/// With the time by the wall clocks.
+fn after_an_outage_of_6_minutes() -> (Rig, u64) {
     let mut rig = Rig::new();
     let wall_ms = rig.venue_ms() + 360_000;
-    let is_let_in = |rig: &mut Rig, created, is_link| {
-        let entry = Entry { key: Key::new(created, 0), ..rig.cancel() };
-        rig.now.wall_ms = wall_ms;
-        match is_link {
-            true => rig.gateway.submit_for_link(rig.now, CLIENT, 1, entry, Default::default()),
-            false => rig.submit(1, &entry),
-        }
-        rig.settle();
-        !rig.verdicts().contains(&(1, Verdict::Refused(Refusal::KeyInFuture)))
-    };
-    assert!(!is_let_in(&mut rig, wall_ms, true));
+    assert!(!lets_a_cancel_in(&mut rig, wall_ms, wall_ms, true));
     let (height, time, clock) = (rig.height(), rig.venue_ms(), clock::ClockState::Unconfirmed);
     rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time, clock, shards: 2 });
+    (rig, wall_ms)
+}
+
+/// Each has a time of its own, at least this far behind the wall clock.
+fn early_cancels_let_in(age_ms: u64) -> usize {
+    let (mut rig, wall_ms) = after_an_outage_of_6_minutes();
+    let is_let_in = |rig: &mut Rig, created, is_link| lets_a_cancel_in(rig, wall_ms, created, is_link);
     assert!(!is_let_in(&mut rig, wall_ms, true), "rules 4 would reject it for good");
     rig.hear(executor(0), peer::ToGateway::Required(seal::Rules::V5));
     assert!(!is_let_in(&mut rig, wall_ms, false) && !is_let_in(&mut rig, wall_ms + 1_001, true));

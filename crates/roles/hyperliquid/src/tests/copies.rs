@@ -205,6 +205,19 @@ async fn a_market_stop_trades_no_further_than_its_price() {
     }
 }
 
+/// The engine counts slippage in whole basis points.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: it trades only at the mark")]
+async fn known_issue_a_market_stop_within_a_basis_point_of_its_trigger_may_slip() {
+    for (price, complaint) in
+        [("49895", "a whole basis point is lost"), ("49896", "known issue: it trades only at the mark")]
+    {
+        let rig = Rig::new(|_, _| None).await;
+        rig.set_finalized(true).await;
+        assert_ne!(rig.sell_down_to(price).await, [0], "{complaint}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_market_stop_is_placed_once_by_gateways_on_both_sides_of_an_upgrade() {
     for (are_finalized, bps) in [([false, true], 51), ([true, false], 50)] {
@@ -216,13 +229,30 @@ async fn a_market_stop_is_placed_once_by_gateways_on_both_sides_of_an_upgrade() 
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_says_so() {
-    let exits = [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
+fn exits_of_one_cloid() -> [actions::Order; 2] {
+    [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
         let kind = json!({ "trigger": { "isMarket": true, "triggerPx": price, "tpsl": tpsl } });
         let exit = json!({ "a": 0, "b": false, "p": price, "s": "1", "r": true, "t": kind, "c": cloid(1).0.to_string() });
         serde_json::from_value::<actions::Order>(exit).unwrap()
-    });
+    })
+}
+
+/// A gateway of release 0.4.0 would place a resend again. So both have the cloid, and the engine rejects the second.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: both have it")]
+async fn known_issue_before_finalize_only_one_exit_of_a_pair_keeps_a_shared_cloid() {
+    let (rig, exits) = (Rig::new(|_, _| None).await, exits_of_one_cloid());
+    let signed = signed(&rig.account.link.channel, None);
+    let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
+    trader.place_all(&exits, Grouping::PositionTpsl).await;
+    let have_it = Vec::from_iter(lock(&rig.venue).ran.values().map(|it| it.stop().unwrap().label.is_some()));
+    assert!(have_it.len() == 2 && have_it[0]);
+    assert!(!have_it[1], "known issue: both have it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_says_so() {
+    let exits = exits_of_one_cloid();
     for (are_finalized, have_cloids) in [([false, true], [true, true]), ([true, false], [true, false])] {
         let rig = Rig::new(|_, _| None).await;
         let signed = signed(&rig.account.link.channel, None);

@@ -328,6 +328,21 @@ fn a_caller_goes_ahead_of_thousands_of_hellos_from_another_address() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the caller was closed")]
+fn known_issue_a_caller_outlasts_more_half_made_handshakes_from_its_address_than_are_kept() {
+    crate::raise_open_file_limit().unwrap();
+    let mut server = Server::new();
+    let mut caller = server.dial();
+    let _crowd = Vec::from_iter((0..4_200).map(|_| std::net::TcpStream::connect(server.address).unwrap()));
+    // One that comes after them gets in.
+    server.connect();
+    while caller.stream.is_handshaking() {
+        caller.read().expect("known issue: the caller was closed");
+        caller.ping(0);
+    }
+}
+
+#[test]
 fn input_that_waits_in_the_kernel_for_seconds_ends_its_connection() {
     for (turn_us, ends) in [(100_000, true), (500_000, true), (1_000, false)] {
         let mut server = Server::new();
