@@ -79,10 +79,10 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
         let mut in_force = activity.public_key;
         for record in block.records_if_known() {
             let Some(record) = record? else {
-                eprintln!(
+                remark(format_args!(
                     "Block {} has a record of a later release, which is left out.",
                     block.header.height
-                );
+                ));
                 continue;
             };
             let Record::Ran { entry: Entry { sender, key, action }, effect, .. } = record else {
