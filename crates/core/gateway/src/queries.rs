@@ -360,7 +360,9 @@ impl Queries {
     /// The oldest query, if it has waited too long: `unsent_us` for a node to ask, or else the timeout.
     pub fn overdue(&self, now_us: Micros, unsent_us: Micros) -> Option<u64> {
         let (&id, asked) = self.asked.first_key_value()?;
-        let limit_us = if asked.sent_to.is_some() { ANSWER_TIMEOUT_US } else { unsent_us };
+        // One that has just left a node has yet to be offered to the next.
+        let has_no_node = asked.sent_to.is_none() && id < self.route_from;
+        let limit_us = if has_no_node { unsent_us } else { ANSWER_TIMEOUT_US };
         (now_us >= asked.since_us + limit_us).then_some(id)
     }
 

@@ -36,3 +36,14 @@ fn a_read_outlasts_nodes_that_die_together_and_whose_links_close_one_by_one() {
     rig.run_ms(100);
     assert!(matches!(rig.take_replies()[..], [Reply::Answer { answer: Answer::Header(_), .. }]));
 }
+
+#[test]
+fn a_read_that_one_node_has_held_for_long_still_goes_to_the_next() {
+    let mut rig = asked();
+    rig.faults.retain(|&node, _| node == executor(0));
+    rig.run_ms(2_000);
+    assert_eq!(rig.take_replies(), []);
+    rig.faults.insert(executor(0), Fault::Down);
+    rig.run_ms(40);
+    assert!(matches!(rig.take_replies()[..], [Reply::Answer { answer: Answer::Header(_), .. }]));
+}
