@@ -11,6 +11,7 @@ use crate::asking::Setback;
 use crate::backoff::Backoff;
 use crate::connection::{Connection, Feed};
 use crate::link::lock;
+use crate::told::open_after;
 use crate::{Error, Sender};
 
 pub struct Subscription {
@@ -105,6 +106,9 @@ impl Subscription {
                         failed.unavailable.notify_one();
                     }
                     lock(&link.told).note_sealed(&feed.connection, height);
+                    if matches!(update, Update::Tickers(_) | Update::FullTickers(_)) {
+                        lock(&link.told).note(&feed.connection, open_after(height));
+                    }
                     self.cursor = Some(Height(height.0 + 1));
                     (self.backoff, self.is_resuming) = (Backoff::new(), true);
                     return Ok((height, update));

@@ -12,6 +12,7 @@ from ._link import Link
 from ._time import Backoff
 from ._told import Told
 from .errors import QueryFailed
+from .streams import Tickers
 from .views import Header
 
 U = TypeVar("U")
@@ -98,6 +99,8 @@ class Subscription(Generic[U]):
                 if failed and failed is self._link.current() and failed is not connection:
                     failed.unavailable.set()
                 self._link.hear(connection, reply.height, is_sealed=True)
+                if isinstance(reply.update, Tickers):
+                    self._link.hear(connection, reply.height + 1, is_sealed=False)
                 self.cursor, self._backoff = reply.height + 1, Backoff()
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()

@@ -57,6 +57,17 @@ async def test_a_query_waits_for_what_a_feed_or_an_answer_showed(tmp_path: Path)
             await reads_only_from(sender, peer := await venue.peers.get(), height)
 
 
+async def test_a_query_waits_for_the_block_that_was_open_for_a_ticker(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        with await sender.watch_tickers() as tickers:
+            update = {"type": "tickers", "tickers": []}
+            await peer.reply("feed", id=(await peer.request("subscribe"))["id"], height=110, update=update)
+            await anext(tickers)
+        await peer.socket.close()
+        await reads_only_from(sender, await venue.peers.get(), 111)
+
+
 async def test_a_snapshot_waits_for_the_block_of_an_outcome(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, first, second = await venue.login_at_both()

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_client::Sender;
-use tidewater_types::client::{Reply, Request, Topic};
+use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{Fate, Height, Key, MarketId};
 use tokio::time::timeout;
@@ -59,6 +59,19 @@ async fn after_a_failover_a_query_waits_for_what_a_feed_or_an_answer_showed() {
         peer = venue.accept().await;
         reads_only_from(&sender, &mut peer, height).await;
     }
+}
+
+#[tokio::test]
+async fn after_a_failover_a_query_waits_for_the_block_that_was_open_for_a_ticker() {
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
+    let mut tickers = sender.subscribe(Topic::Tickers(None), Some(HEIGHT)).await.unwrap();
+    let (id, _) = subscribed(&mut peer).await;
+    peer.reply(Reply::Feed { id, height: Height(110), update: Update::Tickers(Vec::new()) });
+    tickers.next().await.unwrap();
+    drop(tickers);
+    peer.hang_up().await;
+    reads_only_from(&sender, &mut venue.accept().await, 111).await;
 }
 
 #[tokio::test]

@@ -127,8 +127,6 @@ impl Feeds {
         self.places.insert(interest.identity(), id);
         self.by_connection.insert((interest.connection, interest.id), id);
         let seen = cx.sessions.get(interest.connection).map_or(Height(0), |it| it.seen.newest);
-        // Tickers show the best prices of the block that was open.
-        let seen = seen.max(Height(self.supply.tickers().height.0 + 1));
         let mut subscription = Subscription::new(interest, cx.venue.published(), seen);
         self.supply.follow(subscription.interest.topic);
         self.following_accounts +=
@@ -397,6 +395,10 @@ impl Feeds {
                 _ => unreachable!("no other topic has a state"),
             };
             let Some((height, update, work)) = news else { return 0 };
+            // Tickers show the best prices of the block that was open.
+            if let (Topic::Tickers(_), Some(session)) = (topic.basis(), cx.sessions.get(connection)) {
+                session.seen = session.seen.and_block(Height(height.0 + 1));
+            }
             (subscription.told, subscription.next) = (Some(height), Height(height.0 + 1));
             cx.sessions.reply(connection, Reply::Feed { id: subscription.interest.id, height, update });
             self.ready.extend((!subscription.reads_state()).then_some((id, Height(0))));

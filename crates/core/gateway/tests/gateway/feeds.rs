@@ -208,9 +208,13 @@ fn a_books_snapshot_has_the_block_that_was_open_for_a_ticker() {
         let mut rig = Rig::new();
         rig.send(CLIENT, Request::Subscribe { id: 3, asker: ALICE, topic: Topic::Book(MARKET), from: None });
         rig.run_ms(30);
-        rig.sealing = false;
         rig.send(CLIENT, tickers);
-        rig.run_ms(10);
+        assert!((0..100).any(|_| {
+            let is_shown = |it: &Reply| matches!(it, Reply::Feed { id: 2, .. } | Reply::Answer { id: 2, .. });
+            rig.sealing = !rig.take_replies().iter().any(is_shown);
+            rig.run_ms(1);
+            !rig.sealing
+        }));
         rig.replies.clear();
         subscribe(&mut rig, Topic::Book(MARKET), None);
         rig.run_ms(10);
