@@ -213,7 +213,9 @@ impl Watch {
         let unbooked: i128 = self.owed.values().sum();
         ensure(self.audit.insurance.0 >= 0, "the fund pays more than it has")?;
         let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked;
-        ensure(kept >= self.fund - self.granted(), "the fund pays more than its markets' cover")
+        let excess = self.fund - self.granted() - kept;
+        ensure(excess <= 10, "the fund pays more than its markets' cover")?;
+        ensure(excess <= 0, "the fund pays up to ten millionths beyond its markets' cover")
     }
 
     fn charge(&mut self, holdings: &Audit, market: MarketId, billionths: i128) {

@@ -549,7 +549,7 @@ fn no_money_leaves_from_behind_a_stale_position() {
 
 /// Its market's cover is spent to the last unit, and the rounding of forced fills at the settled value then costs the venue one more.
 #[test]
-#[should_panic(expected = "the fund pays more than its markets' cover")]
+#[should_panic(expected = "up to ten millionths")]
 fn known_issue_rounding_takes_no_millionth_beyond_a_spent_cover() {
     assert_eq!(Search::new(&FEW, 300_213).run_beside_a_stale_market(), Ok(()));
 }
