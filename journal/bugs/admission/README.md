@@ -50,3 +50,4 @@
 | The seal that would have ended a flood waited for it | [seal-waited-for-a-flood](seal-waited-for-a-flood.md) |
 | On slow links, a retry behind a copy that was then refused was late | [retry-behind-a-refused-copy](retry-behind-a-refused-copy.md) |
 | A stall moved flooders' shares of takes to its start | [a-stall-moved-takers-shares](a-stall-moved-takers-shares.md) |
+| Workers that were full saw no demand, and throttled nothing | [full-workers-saw-no-demand](full-workers-saw-no-demand.md) |

@@ -17,5 +17,7 @@ later than they are at half the load.
 
 **Tests:** `late_workers_keep_the_capacity_that_they_carry` and `late_workers_that_then_become_full_are_relieved`.
 
-**Left.** On real processes, on a badly overloaded host, the capacity still fell under 180,000 in three runs of three. A likely cause
-is that a brief backlog of the executors ends the trial (`known_issue_late_workers_keep_their_capacity_*`). Only a standing one should.
+**A second cause.** On a badly overloaded host the capacity still fell under 180,000. Each brief backlog of the executors ended the trial, and the
+next began at half of the last. Now only a standing backlog of theirs interrupts it, and it goes on afterwards
+(`late_workers_keep_their_capacity_though_executors_stall_now_and_then`). A new leader also began with no backlog, and so raised a lower
+figure to 100,000 (`a_new_leader_does_not_raise_the_figure_*`).

@@ -137,8 +137,12 @@ impl CapacityFinder {
         self.unthrottled_us = if load.is_throttling { self.unthrottled_us } else { Some(now_us) };
         let is_fresh =
             load.is_throttling && self.unthrottled_us.is_some_and(|at_us| seconds(now_us - at_us) < FRESH_S);
-        let is_onset = excess_s > ONSET_S && (is_fresh || self.behind_s >= PATIENCE_S);
-        if self.is_passing(excess_s, span_s) && !load.is_throttling {
+        // Workers take longer than the patience to get so late, though a new leader has not seen that.
+        let has_lasted = self.behind_s >= PATIENCE_S || seconds(workers_us) > SEVERE_S;
+        let is_onset = excess_s > ONSET_S && (is_fresh || has_lasted);
+        // Their lateness varies from turn to turn, and they need a few turns to begin throttling.
+        let awaits_workers = workers_us > 0 && self.speed_per_s.is_some();
+        if self.is_passing(excess_s, span_s) && !load.is_throttling && !awaits_workers {
             self.speed_per_s = None;
             return None;
         }

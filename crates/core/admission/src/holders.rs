@@ -152,8 +152,8 @@ impl Holders {
         }
     }
 
-    pub fn roll(&mut self, now_us: Micros, outlook: &Outlook) {
-        self.windows.roll(now_us);
+    pub fn roll(&mut self, now_us: Micros, has_long_turns: bool, outlook: &Outlook) {
+        self.windows.roll(now_us, has_long_turns);
         self.seen_cost = if outlook.is_overloaded { SEEN_S * outlook.level_per_s } else { f64::MAX };
         // A quiet holder is under the level even if it sends as much to every replica, all at once.
         let each_per_s = REPLICAS as f64 / seconds(HALF_US);

@@ -73,6 +73,7 @@ pub struct Admission {
     /// A heavy batch that waits longer for its commit is in a queue.
     queued_us: Micros,
     stepped_us: Option<Micros>,
+    long_turns_until_us: Micros,
     /// The last time that any copy in the venue was heard of.
     offered_us: Micros,
     forecast: Forecast,
@@ -104,6 +105,7 @@ impl Admission {
             pace_us: layout.pace_us,
             queued_us: 2 * layout.longest_round_trip_us() + 10 * layout.pace_us,
             stepped_us: None,
+            long_turns_until_us: 0,
             offered_us: 0,
             forecast: Forecast::default(),
             overloaded_us: 0,

@@ -129,16 +129,27 @@ impl Admission {
     #[inline]
     pub(crate) fn wake(&mut self, now_us: Micros) {
         self.offered_us = now_us;
-        if self.stepped_us.is_none_or(|stepped_us| now_us > stepped_us + 2 * self.pace_us + PAUSE_US) {
+        let was_paused =
+            self.stepped_us.is_none_or(|stepped_us| now_us > stepped_us + 2 * self.pace_us + PAUSE_US);
+        if was_paused && !self.has_long_turns() {
             self.step(now_us);
         }
     }
 
+    /// Whether it has hardly run since its last long wait. One more is then no pause, but the pace of a worker that is full.
+    fn has_long_turns(&self) -> bool {
+        self.stepped_us.is_some_and(|stepped_us| stepped_us < self.long_turns_until_us)
+    }
+
     fn step(&mut self, now_us: Micros) -> Demand {
+        let has_long_turns = self.has_long_turns();
         let span_us = now_us.saturating_sub(self.stepped_us.replace(now_us).unwrap_or(now_us));
+        if span_us > PAUSE_US / 2 {
+            self.long_turns_until_us = now_us + PAUSE_US / 2;
+        }
         self.costs.roll(now_us);
         for (holders, outlook) in self.holders.iter_mut().zip(&self.forecast.classes) {
-            holders.roll(now_us, outlook);
+            holders.roll(now_us, has_long_turns, outlook);
         }
         let classes = self.holders.each_ref();
         let own = Demand {

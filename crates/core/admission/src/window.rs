@@ -53,7 +53,11 @@ impl Periods {
 
     /// Opens a new window if it is time, and says how many closed.
     pub fn roll(&mut self, now_us: Micros) -> u32 {
-        let halves = (now_us.saturating_sub(self.opened_us.young) / self.half_us).min(2) as u32;
+        self.roll_at_most(2, now_us)
+    }
+
+    fn roll_at_most(&mut self, most: u64, now_us: Micros) -> u32 {
+        let halves = (now_us.saturating_sub(self.opened_us.young) / self.half_us).min(most) as u32;
         if halves > 0 {
             let old = if halves == 1 { self.opened_us.young } else { now_us - self.half_us };
             self.opened_us = Pair { old, young: now_us };
@@ -98,8 +102,9 @@ impl Windows {
         self.epoch
     }
 
-    pub fn roll(&mut self, now_us: Micros) {
-        let halves = self.periods.roll(now_us);
+    /// For a worker with long turns, the older window grows to cover the last of them.
+    pub fn roll(&mut self, now_us: Micros, has_long_turns: bool) {
+        let halves = self.periods.roll_at_most(if has_long_turns { 1 } else { 2 }, now_us);
         if halves > 0 {
             self.epoch = self.epoch.wrapping_add(halves);
             self.histograms.shift(halves);

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewater_admission::{CapacityFinder, Lateness};
-use tidewater_types::Class;
+use tidewater_admission::{Admission, CapacityFinder, Lateness, Offer};
+use tidewater_types::venue::Layout;
+use tidewater_types::{Class, HolderId, REPLICAS, SenderId, Shard};
 
 use crate::cluster::{CONTINENTAL, Cluster};
 use crate::load::*;
@@ -309,4 +310,37 @@ fn a_new_leader_does_not_raise_the_figure_of_a_venue_that_is_far_behind() {
     let finder = &mut CapacityFinder::new(0, PACE_US, Some(12_000));
     let most = (0..200).map(|ms| finder.step(1_000 * ms, load).unwrap()).max().unwrap();
     assert!(most <= 12_000, "the figure rose to {most}");
+}
+
+#[test]
+fn very_late_workers_get_a_figure_from_a_leader_that_does_not_last() {
+    let load = tidewater_admission::Load { workers_us: 900_000, is_throttling: false, ..THROTTLING };
+    assert!(step(&mut CapacityFinder::new(0, PACE_US, None), 0..60, load).is_some());
+}
+
+#[test]
+fn late_workers_keep_their_figure_until_they_have_had_time_to_throttle() {
+    let finder = &mut CapacityFinder::new(0, PACE_US, None);
+    let load = tidewater_admission::Load { workers_us: 300_000, is_throttling: false, ..THROTTLING };
+    assert!(step(finder, 0..300, load).is_some());
+    assert!(step(finder, 300..400, tidewater_admission::Load { workers_us: 230_000, ..load }).is_some());
+}
+
+#[test]
+fn workers_whose_every_turn_is_as_long_as_a_pause_throttle_a_flood_and_nothing_less() {
+    const TURN_US: u64 = 250_000;
+    let layout =
+        Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: PACE_US };
+    for (offered_per_s, expected_per_s) in [(400_000, 30_000..=110_000), (80_000, 80_000..=80_000)] {
+        let (mut worker, mut passed_per_s) = (Admission::new(&layout, Shard(0)), 0);
+        worker.set_working_capacity(Some(100_000));
+        for turn in 1..=12 {
+            for holder in (10..210).cycle().take(offered_per_s / 4) {
+                let offer = Offer::new(HolderId(holder), SenderId(holder), Class::Make, 1);
+                passed_per_s += u32::from(worker.admit(turn * TURN_US, offer).is_ok() && turn > 8);
+            }
+            worker.tick(turn * TURN_US);
+        }
+        assert!(expected_per_s.contains(&passed_per_s), "{passed_per_s} of {offered_per_s} passed");
+    }
 }
