@@ -59,3 +59,4 @@
 | Workers waited 100 ms for the last batches of a region that was cut off | [last-batches-of-a-lost-region](last-batches-of-a-lost-region.md) |
 | Six replicas waited for the seventh, if one had a bad sector and another an empty disk | [bad-sector-beside-an-empty-disk](bad-sector-beside-an-empty-disk.md) |
 | A lost packet outlasted a seal's patience | [lost-packet-outlasted-the-seal](lost-packet-outlasted-the-seal.md) |
+| On a starved host leaders kept handing over, and none lowered the capacity | [leaders-kept-handing-over](leaders-kept-handing-over.md) |

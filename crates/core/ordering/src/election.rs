@@ -7,6 +7,7 @@
 //! successor must hear its supporters and be heard by them. One that has lately failed as leader, has a stuck
 //! worker, or has votes that nobody joined goes last. A leader hands over when another replica has been
 //! clearly better placed for 400 ms, or at once when one of its own workers is stuck, is stopping or hears no peers.
+//! If four replicas have such trouble, only one that is stopping hands over at once.
 
 use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
@@ -53,6 +54,8 @@ pub struct Election {
     is_stopping: bool,
     /// Since when another replica has been better placed, and its cost then.
     outclassed: Option<(Micros, Micros)>,
+    /// Until then a handicap is no cause to hand over at once, since most replicas have lately had one.
+    all_ail_until_us: Micros,
     /// A committed anchor whose batches this replica's workers may still lack, and since when.
     awaited: (u64, Micros),
     /// The operator's word holds until this replica has caught up. Commits that it learns of before may be old.
@@ -321,7 +324,13 @@ impl Election {
             self.outclassed = None;
             return None;
         };
-        let urgent = cost_us + HANDICAP_US / 2 < own_us;
+        // Where most workers keep stalling, the best replica is only the one whose worker ran last.
+        let handicapped = view.peers.recent(now_us).filter(|it| u64::from(it.gossip.cost) >= HANDICAP_US);
+        if own_us >= HANDICAP_US && handicapped.count() + 1 >= QUORUM {
+            self.all_ail_until_us = now_us + OUTCLASSED_US;
+        }
+        let is_leaving = self.is_stopping || view.holdings.has_a_stopping_worker();
+        let urgent = cost_us + HANDICAP_US / 2 < own_us && (is_leaving || now_us >= self.all_ail_until_us);
         // When all links slow down, this replica's cost shows it before the others' have had time to. So the wait
         // begins again for as long as theirs are rising.
         self.outclassed.take_if(|&mut (_, then_us)| cost_us > then_us + margin_us);

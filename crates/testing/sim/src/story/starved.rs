@@ -60,6 +60,25 @@ fn leaders_that_hand_over_for_workers_which_all_keep_stalling_stall_no_block() {
     });
 }
 
+/// Each new leader would begin its search for the capacity afresh.
+#[test]
+fn leaders_do_not_keep_handing_over_while_all_workers_take_long_turns() {
+    tell(2, |Story { world, .. }, traders| {
+        let term = world.witness.proposing.number;
+        for _ in 0..2_000 {
+            let now_us = world.now_us();
+            for node in world.nodes.iter_mut().filter(|it| matches!(it.id, NodeId::Worker(..))) {
+                if node.paused_until_us + 2 * MS < now_us {
+                    node.paused_until_us = now_us + world.random.random_range(100..200) * MS;
+                }
+            }
+            trade(world, traders, 1, 2);
+        }
+        let terms = world.witness.proposing.number - term;
+        assert!(terms <= 8, "{terms} terms began in 4 s");
+    });
+}
+
 #[test]
 fn blocks_do_not_stop_again_after_three_return_on_old_disks_and_a_fourth_from_a_cut() {
     tell(7, |story, traders| {
