@@ -18,3 +18,4 @@
 | The audit under load failed right venues, and could miss stops that never fired | [audit-under-load-needed-luck](audit-under-load-needed-luck.md) |
 | The checker let each copy of one key use share | [twin-was-admitted-twice](twin-was-admitted-twice.md) |
 | The checker did not judge a holder that sends large messages seldom | [seldom-sender-starved-unseen](seldom-sender-starved-unseen.md) |
+| `bench` counted blocks from a height that it had seen before a cold start | [late-counted-from-before-a-cold-start](late-counted-from-before-a-cold-start.md) |

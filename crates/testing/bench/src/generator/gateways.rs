@@ -187,7 +187,8 @@ impl Gateways {
         };
         let keys =
             route.keys.get_or_init(|| route.signers.iter().map(|&it| self.roster.secret.key(it)).collect());
-        let mut awaited = keys.len();
+        // Logins wait out a cold start, and blocks are counted from what was last seen. So a pong comes last.
+        let mut awaited = keys.len() + 1;
         while awaited > 0 {
             for reply in timeout(SILENCE, exchange(&socket, &mut link)).await.context("it is silent")?? {
                 match reply {
@@ -201,7 +202,16 @@ impl Gateways {
                             link.send(&login(key, &message));
                         }
                     }
-                    Reply::LoggedIn { .. } => awaited -= 1,
+                    Reply::LoggedIn { .. } => {
+                        awaited -= 1;
+                        if awaited == 1 {
+                            link.send(&Request::Ping { id: 0 });
+                        }
+                    }
+                    Reply::Pong { height, .. } | Reply::Ailing { height, .. } => {
+                        self.saw(id, height);
+                        awaited -= 1;
+                    }
                     Reply::LoginFailed { reason, .. } | Reply::Goodbye { reason } => bail!(reason),
                     other => bail!("unexpected reply {other:?}"),
                 }
