@@ -45,3 +45,4 @@
 | Waits for the open block held up look-ups and long reads | [waits-for-the-open-block-went-too-far](waits-for-the-open-block-went-too-far.md) |
 | With nearly full disks, a mass quote was called malformed and pulled nothing | [full-disks-called-a-quote-malformed](full-disks-called-a-quote-malformed.md) |
 | A gateway in a region that could not send said that it was well | [mute-gateway-said-it-was-well](mute-gateway-said-it-was-well.md) |
+| Clients came back to a region that could not send, and their pings delayed the rest | [clients-came-back-to-a-mute-region](clients-came-back-to-a-mute-region.md) |

@@ -122,6 +122,12 @@ fn an_order_follows_as_soon_when_the_first_freezes_or_says_that_it_is_cut_off() 
 }
 
 #[test]
+fn a_gateway_that_keeps_saying_that_it_ails_is_asked_less_and_less() {
+    let seen = run([Gateway { cut_off: true, ails: true, ..NEAR }, FAR], 1_000, 30);
+    assert!(seen.ending.is_some() && seen.second_pings <= 10, "{} pings", seen.second_pings);
+}
+
+#[test]
 fn no_order_is_copied_when_the_venue_is_slow_or_both_gateways_ail() {
     let ailing = [NEAR, FAR].map(|it| Gateway { cut_off: true, ails: true, ..it });
     for seen in [run_kind(false, [NEAR, FAR], 10, 1_500), run_kind(false, ailing, 1_000, 30)] {

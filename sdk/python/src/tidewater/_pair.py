@@ -217,7 +217,10 @@ class Pair:
     def _beaten(self, now_s: float) -> None:
         self.diverted, self._passed = True, 0
         self._beaten_since_s = self._beaten_since_s or now_s
-        self._first.due_s = min(self._first.due_s, now_s + _COMPARING_S)
+        if self._first.ails:
+            self._first.due_s = now_s + min(max(now_s - self._beaten_since_s, _COMPARING_S), _LIMP_S / 4)
+        else:
+            self._first.due_s = min(self._first.due_s, now_s + _COMPARING_S)
 
     def _quiet_since_s(self) -> float:
         return max(self._first.sent_s, self._heard_s)

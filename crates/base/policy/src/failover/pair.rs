@@ -296,8 +296,13 @@ impl Pair {
 
     fn beaten(&mut self, now_us: Micros) {
         self.diverted = true;
-        self.trouble = Some((self.trouble.map_or(now_us, |(since_us, _)| since_us), 0));
-        self.first.due_us = self.first.due_us.min(now_us + COMPARING_US);
+        let since_us = self.trouble.map_or(now_us, |(since_us, _)| since_us);
+        self.trouble = Some((since_us, 0));
+        // All of an ailing gateway's clients ask, and would delay those that have yet to find out.
+        self.first.due_us = match self.first.ails {
+            true => now_us + now_us.saturating_sub(since_us).clamp(COMPARING_US, LIMP_US / 4),
+            false => self.first.due_us.min(now_us + COMPARING_US),
+        };
     }
 
     fn quiet_since_us(&self) -> Micros {

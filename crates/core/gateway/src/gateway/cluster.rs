@@ -222,8 +222,11 @@ impl Machine for Gateway {
             ToGateway::Duplicates(attempts) => self.copies(now).0.found_taken(&attempts),
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);
-                self.ailments.hear_answer(now.mono_us, from);
                 if let Some(rank) = self.routes.executors.answered_probe(now.mono_us, from) {
+                    // Only a worker would say that its replica is cut off too.
+                    if self.routes.workers.iter().any(|workers| workers.peers.is_fit(rank)) {
+                        self.ailments.hear_answer(now.mono_us, from);
+                    }
                     let (copies, mut cx) = self.copies(now);
                     copies.probed(from, rank, notice, time, &mut cx);
                 }
