@@ -51,3 +51,4 @@
 | On slow links, a retry behind a copy that was then refused was late | [retry-behind-a-refused-copy](retry-behind-a-refused-copy.md) |
 | A stall moved flooders' shares of takes to its start | [a-stall-moved-takers-shares](a-stall-moved-takers-shares.md) |
 | Workers that were full saw no demand, and throttled nothing | [full-workers-saw-no-demand](full-workers-saw-no-demand.md) |
+| Tiny shares passed the capacity while their debts grew | [tiny-debts-hid-an-excess](tiny-debts-hid-an-excess.md) |

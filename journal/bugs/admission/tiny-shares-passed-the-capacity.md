@@ -20,6 +20,4 @@
 
 **Tests:** `random_venues_keep_the_promises`, which has seed 3 again, and the engine's `tiny_shares_fit.rs`.
 
-**Left.** A holder can keep passing its floor faster than it is paid, and that debt is forgiven. In each variant at least 8 of 400 random
-venues still admitted over 110%, and one 150% or more. That check does not allow for copies within their floors, as the contract does, so some may be no
-breach. Seed 104 is `known_issue_a_tiny_venue_whose_holders_are_near_their_floors_keeps_to_its_capacity`.
+In each variant at least 8 of 400 random venues still admitted over 110%, which was [another bug](tiny-debts-hid-an-excess.md).

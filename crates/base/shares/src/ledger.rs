@@ -95,7 +95,15 @@ pub struct Venue {
     pub arrears: Amount,
     /// An imagined queue of all that was offered, but for what ran on credit, served at the capacity.
     pub excess: Amount,
-    /// Only while takes are being cut. Rules 4 had none, so it is encoded apart.
+
+    // Rules 4 had none of these, so they are encoded apart.
+    /// By class.
+    #[borsh(skip)]
+    pub are_tiny: [bool; 4],
+    /// While any are: how much more than the capacity has run.
+    #[borsh(skip)]
+    pub lead: Amount,
+    /// Only while takes are being cut.
     #[borsh(skip)]
     pub floods: Option<Floods>,
 }
@@ -127,6 +135,15 @@ pub struct Standing {
 }
 
 impl Venue {
+    /// What rules 5 add to the encoding, if anything.
+    pub fn additions(&self) -> Option<impl BorshSerialize> {
+        (self.are_tiny != [false; 4] || self.lead != 0 || self.floods.is_some()).then_some((
+            self.are_tiny,
+            self.lead,
+            &self.floods,
+        ))
+    }
+
     /// The latest that a copy can have arrived.
     #[inline]
     fn stamp_ms(&self, offer: &Offer) -> u64 {
@@ -218,6 +235,8 @@ impl Ledger {
             drawn: [0; 4],
             floored: [0; 4],
             crowds,
+            are_tiny: [false; 4],
+            lead: 0,
             floods: None,
             arrears: -terms.capacity_per_ms() * MOST_SPARE_MS,
         };
@@ -243,7 +262,10 @@ impl Ledger {
         self.count(&standing, offer, offer.cost - uncounted);
         let (venue, room) = (&self.venue, self.share_room(&standing, offer));
         let figures = &venue.figures[offer.class as usize];
-        let runs = room > 0
+        let waits = venue.holds_back(offer.class)
+            && standing.debt > 0
+            && standing.part.is_none_or(|it| it.steps == 0);
+        let runs = room > 0 && !waits
             || venue.has_room
                 && !standing.is_flooder
                 && standing.debt
@@ -267,7 +289,7 @@ impl Ledger {
         let per_ms = figures.level_per_ms.max(figures.floor_per_ms).saturating_mul(offer.weight.into());
         let throttle = Throttle {
             rate_per_s: (per_ms.min(venue.terms.capacity_per_ms()) * 1_000 / UNIT).max(1) as u32,
-            retry_after_ms: (1 - room / figures.level_per_ms).min(LONGEST_RETRY_MS) as u32,
+            retry_after_ms: (1 - room.min(0) / figures.level_per_ms).min(LONGEST_RETRY_MS) as u32,
         };
         self.note_limit(&standing, offer, 0);
         Err(throttle)
@@ -486,7 +508,7 @@ impl Ledger {
 
     pub fn checksum(&mut self) -> u128 {
         let mut bytes = codec::encode(&(&self.venue, self.holders.checksum(), self.keys.checksum()));
-        self.venue.floods.iter().for_each(|floods| codec::append(&mut bytes, floods));
+        self.venue.additions().inspect(|it| codec::append(&mut bytes, it));
         xxh3_128(&bytes)
     }
 }

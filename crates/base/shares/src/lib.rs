@@ -6,7 +6,7 @@
 //!
 //! | a copy runs if | so that | see |
 //! |---|---|---|
-//! | Its holder owes less than its *allowance*: one message and 100 ms of the level | Shares are max-min fair | `payment` |
+//! | Its holder owes less than its *allowance*: one message and 100 ms of the level | Shares are max-min fair | `payment`, `tiny` |
 //! | It would have, had it been judged in time | The venue's own delay is no burst | `history` |
 //! | Its holder floods with takes, and had share left as it arrived | A stall moves no share | `floods` |
 //! | Its holder keeps to the *floor*, going by stamps | The contract's first test holds whatever the debts are | `counts` |
@@ -150,12 +150,12 @@ pub struct Shares {
 }
 
 /// It follows an option's 0 and 1, which are all that rules 4 write.
-const WITH_FLOODS: u8 = 2;
+const WITH_ADDITIONS: u8 = 2;
 
 fn write_ledger<W: io::Write>(ledger: &Option<Box<Ledger>>, writer: &mut W) -> io::Result<()> {
     match ledger {
-        Some(ledger) if let Some(floods) = &ledger.venue.floods => {
-            (WITH_FLOODS, ledger, floods).serialize(writer)
+        Some(ledger) if let Some(additions) = ledger.venue.additions() => {
+            (WITH_ADDITIONS, ledger, additions).serialize(writer)
         }
         _ => ledger.serialize(writer),
     }
@@ -163,9 +163,10 @@ fn write_ledger<W: io::Write>(ledger: &Option<Box<Ledger>>, writer: &mut W) -> i
 
 fn read_ledger<R: io::Read>(reader: &mut R) -> io::Result<Option<Box<Ledger>>> {
     match u8::deserialize_reader(reader)? {
-        WITH_FLOODS => {
-            let (mut ledger, floods) = <(Box<Ledger>, _)>::deserialize_reader(reader)?;
-            ledger.venue.floods = Some(floods);
+        WITH_ADDITIONS => {
+            let mut ledger = Box::<Ledger>::deserialize_reader(reader)?;
+            let venue = &mut ledger.venue;
+            (venue.are_tiny, venue.lead, venue.floods) = BorshDeserialize::deserialize_reader(reader)?;
             Ok(Some(ledger))
         }
         tag => Option::deserialize_reader(&mut io::Read::chain(&[tag][..], reader)),

@@ -11,7 +11,7 @@ use crate::debtors::{Debtors, fill};
 use crate::history::MEMORY_MS;
 use crate::keys::OWNERS_STEPS;
 use crate::ledger::Ledger;
-use crate::{Amount, Figures, Fixes, Terms, UNIT, price, quiet};
+use crate::{Amount, Figures, Fixes, Terms, UNIT, price, quiet, tiny};
 
 /// A holder may owe so much of the level.
 pub const ALLOWANCE_MS: u64 = 100;
@@ -101,6 +101,7 @@ impl Ledger {
     }
 
     fn pay(&mut self, span_ms: i64, fixes: Fixes) {
+        self.venue.note_lead(span_ms);
         self.review_floods(false);
         let venue = &mut self.venue;
         let (per_ms, mut owed) = (venue.terms.capacity_per_ms(), venue.owed);
@@ -111,7 +112,7 @@ impl Ledger {
         let owed_in_all = owed.iter().sum::<Amount>();
         let instalment =
             (venue.arrears / ARREARS_MS).min(per_ms / INSTALMENT_PARTS) * span_ms.min(ARREARS_MS);
-        let pot = per_ms * span_ms - instalment.max(0);
+        let pot = (per_ms + if venue.lags() { per_ms / 8 } else { 0 }) * span_ms - instalment.max(0);
         // Unused capacity is forgotten no faster than capacity is used, so a stall's is all there at its end.
         venue.arrears -= instalment.max(-owed_in_all) + (pot - owed_in_all).max(0);
         // The floors of a large crowd can come to more than their class's guarantee. The other classes must then make room.
@@ -128,13 +129,17 @@ impl Ledger {
     }
 
     fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount, fixes: Fixes) {
+        let is_held_back = self.venue.holds_back(class);
         let Self { venue, holders, scratch: debts, .. } = self;
         let (figures, debtors) = (&mut venue.figures[class as usize], &mut self.debtors[class as usize]);
+        figures.budget_per_ms +=
+            (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
+        venue.are_tiny[class as usize] =
+            fixes.has(AdmissionFix::TinySharesFit) && tiny::are_tiny(debtors.count(), figures);
+        let supply = if is_held_back { supply / 4 * 3 } else { supply };
         let first = venue.quiet_owed[class as usize].min(supply);
         venue.quiet_owed[class as usize] -= first;
         venue.drawn[class as usize] = (venue.drawn[class as usize].min(venue.arrears) - supply).max(0);
-        figures.budget_per_ms +=
-            (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
         let most_owed = most_owed(&venue.terms, venue.block_ms, class, figures.budget_per_ms);
         debtors.read(most_owed.max(supply - first), holders, figures, debts);
         let mut flooders = venue.floods.as_mut().filter(|_| class == Class::Take).map(|it| &mut it.flooders);

@@ -160,3 +160,19 @@ fn a_mix_of_ladders_single_orders_and_large_cancels_fills_the_capacity() {
         }
     }
 }
+
+/// The flood of `workloads/tenfold.toml`, on machines that carry it.
+#[test]
+fn a_crowd_of_mass_quotes_splits_the_capacity_evenly() {
+    let loads =
+        [Load::new(100..300, 70_000.0, QUOTES).cost(64), Load::new(MAKERS, 20_000.0, MAKING).skew(0.8)];
+    let mut cluster = Cluster::new(CONTINENTAL, 450_000, &loads);
+    cluster.run_until(4_000);
+    let (record, span_ms) = (&cluster.record, 2_000..4_000);
+    let used = record.venue_admitted_per_s(span_ms.clone()) / 450_000.0;
+    let got = |holders| record.admitted_per_s(holders, Class::Make, span_ms.clone());
+    let mean = got(100..300) / 200.0;
+    for part in (100..300).map(|holder| got(holder..holder + 1) / mean).chain([used]) {
+        assert!((0.9..=1.1).contains(&part), "{part}, with {used} of the capacity used");
+    }
+}

@@ -36,14 +36,19 @@ fn random_venues_keep_the_promises() {
     (0..16).for_each(|seed| run(seed).assert_promises());
 }
 
-/// Its 67 holders share 179 messages a second, and most keep to their floors in some class.
+/// In the first, 67 holders share 179 messages a second, and most keep to their floors in some class.
+#[test]
+fn tiny_venues_whose_holders_are_near_their_floors_keep_to_their_capacity() {
+    [104, 25, 31, 133, 353].into_iter().for_each(|seed| run(seed).assert_promises());
+}
+
 #[test]
 #[should_panic(expected = "at a capacity of")]
-fn known_issue_a_tiny_venue_whose_holders_are_near_their_floors_keeps_to_its_capacity() {
-    let record = run(104);
+fn known_issue_a_tiny_venue_of_120_a_second_keeps_to_its_capacity() {
+    let record = run(573);
     for from_ms in (2_000..4_000).step_by(100) {
         let part = record.venue_admitted_per_s(from_ms..from_ms + 2_000) / f64::from(record.policy.capacity);
-        assert!(part < 1.28, "it has got worse: {part}");
+        assert!(part < 1.36, "it has got worse: {part}");
     }
     record.assert_promises();
 }

@@ -38,17 +38,6 @@ fn count_admitted(copies: &[Copy]) -> f64 {
     copies.iter().filter(|copy| copy.admitted).count() as f64
 }
 
-fn is_over(copies: &[Copy], index: usize, per_ms: f64, slack_ms: u32) -> bool {
-    let sent_ms = copies[index].sent_ms;
-    let breaks = |earlier: usize| {
-        (index - earlier) as f64 > per_ms * f64::from(sent_ms - copies[earlier].sent_ms + slack_ms)
-    };
-    let oldest = copies.partition_point(|other| other.sent_ms + 1_000 < sent_ms);
-    // The short intervals that could show it come first, as they nearly always do.
-    let quick = index.saturating_sub((per_ms * 250.0) as usize + 1).max(oldest);
-    breaks(quick) || (oldest..index).any(breaks)
-}
-
 impl Record {
     /// Returns its place.
     pub fn add(&mut self, holder: u32, class: Class, copy: Copy) -> usize {
@@ -133,38 +122,28 @@ impl Record {
         listed.map_or(1.0, |&(_, weight)| f64::from(weight))
     }
 
-    /// In each slice. It counts slightly too few holders, or if it is `low` slightly too many, to make each test stricter.
-    fn floors_per_ms(&self, class: Class, is_low: bool) -> Vec<f64> {
+    pub fn assert_none_wrongly_throttled(&self, class: Class) {
+        // The floor in each slice. It counts slightly too few holders, which makes the test stricter.
         let guarantee_per_s =
             f64::from(self.policy.capacity) * f64::from(self.policy.budgets.0[class as usize]) / 100.0;
-        let floor_per_ms = |slice: u32| {
-            let (first, last) = if is_low { (slice, slice + 1) } else { (slice + 1, slice) };
-            let span_ms = (first * SLICE_MS).saturating_sub(SPAN_MS)..last * SLICE_MS + SPAN_MS;
-            let active = self.holders(class).filter(|(_, copies)| !during(copies, &span_ms).is_empty());
-            guarantee_per_s / 1e3 / active.map(|(holder, _)| self.weight(holder)).sum::<f64>()
-        };
-        (0..=self.end_ms / SLICE_MS).map(floor_per_ms).collect()
-    }
-
-    /// How many copies of that time pass the contract's first test, with `slack_ms` for its 100.
-    pub fn under_floor(&self, holders: Range<u32>, class: Class, span_ms: &Range<u32>, slack_ms: u32) -> f64 {
-        let floors_per_ms = self.floors_per_ms(class, true);
-        let count = |(holder, copies): (u32, &[Copy])| {
-            let passes = |&(index, copy): &(usize, &Copy)| {
-                let per_ms = floors_per_ms[(copy.sent_ms / SLICE_MS) as usize] * self.weight(holder);
-                span_ms.contains(&copy.sent_ms) && !is_over(copies, index, per_ms, slack_ms)
-            };
-            copies.iter().enumerate().filter(passes).count() as f64
-        };
-        self.holders(class).filter(|(holder, _)| holders.contains(holder)).map(count).sum()
-    }
-
-    pub fn assert_none_wrongly_throttled(&self, class: Class) {
-        let floors_per_ms = self.floors_per_ms(class, false);
+        let floors_per_ms: Vec<f64> = (0..=self.end_ms / SLICE_MS)
+            .map(|slice| {
+                let span_ms = ((slice + 1) * SLICE_MS).saturating_sub(SPAN_MS)..slice * SLICE_MS + SPAN_MS;
+                let active = self.holders(class).filter(|(_, copies)| !during(copies, &span_ms).is_empty());
+                guarantee_per_s / 1e3 / active.map(|(holder, _)| self.weight(holder)).sum::<f64>()
+            })
+            .collect();
         for (holder, copies) in self.holders(class) {
             let is_over_floor = |index: usize| {
-                let per_ms = floors_per_ms[(copies[index].sent_ms / SLICE_MS) as usize] * self.weight(holder);
-                is_over(copies, index, per_ms, 100)
+                let sent_ms = copies[index].sent_ms;
+                let per_ms = floors_per_ms[(sent_ms / SLICE_MS) as usize] * self.weight(holder);
+                let breaks = |earlier: usize| {
+                    (index - earlier) as f64 > per_ms * f64::from(sent_ms - copies[earlier].sent_ms + 100)
+                };
+                let oldest = copies.partition_point(|other| other.sent_ms + 1_000 < sent_ms);
+                // The short intervals that could show it come first, as they nearly always do.
+                let quick = index.saturating_sub((per_ms * 250.0) as usize + 1).max(oldest);
+                breaks(quick) || (oldest..index).any(breaks)
             };
             // A copy over the floor that was admitted excuses one throttle within 100 ms of it.
             let mut next_excuse = 0;
@@ -195,14 +174,9 @@ impl Record {
         let (offered, admitted) =
             all.fold((0.0, 0.0), |sum, copies| (sum.0 + copies.len() as f64, sum.1 + count_admitted(copies)));
         let capacity = f64::from(self.policy.capacity) * span_s;
-        let under_floors = |slack_ms| -> f64 {
-            Class::ALL.into_iter().map(|it| self.under_floor(0..u32::MAX, it, span_ms, slack_ms)).sum()
-        };
         assert!(
-            admitted >= 0.9 * capacity.min(offered)
-                && (admitted <= 1.1 * capacity || admitted <= under_floors(170)),
-            "admitted {admitted} of {offered} at a capacity of {capacity} in {span_ms:?}, where {} were within their floors",
-            under_floors(100)
+            (0.9 * capacity.min(offered)..=1.1 * capacity).contains(&admitted),
+            "admitted {admitted} of {offered} at a capacity of {capacity} in {span_ms:?}"
         );
 
         let holders =

@@ -18,6 +18,6 @@ fixes! {
     StepsKeepTheirTurn,
     /// A stop that is not reduce-only fires by its holder's debt, and has no floor.
     StopWaitsForShare,
-    /// Where shares are tiny, holders' turns are staggered.
+    /// Where shares are tiny, holders' turns are staggered, and debtors wait while the venue is ahead of its capacity.
     TinySharesFit,
 }
