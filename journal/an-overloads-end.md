@@ -15,9 +15,16 @@ No holder gets another's share at any moment. But a refusal is final, so the ven
 
 ## Options
 
-| option | why not |
-|---|---|
-| Raise the level only between slices | The venue does not know where the checker's slices begin |
-| Raise it slowly | By arithmetic, not by a run: it would have to take about 300 ms. A lone flooder that is left then loses over 200 ms of the capacity, which breaks the other half of `unfair` |
+The level cannot rise only between slices, since the venue does not know where those begin. So workers were made to raise it slowly. Each row
+has three floods, which end at different points of a slice.
+
+| the level may double in | the busiest maker's most, of its sliced part | the least capacity used, if one flooder is left |
+|---|---|---|
+| No time | 115% | 96% |
+| 20 ms | 111% | 92% |
+| 40 ms | 111% | 86% |
+| 80 ms | 105% | 74% |
+
+No row keeps both halves of `unfair`, and each throttles makers for longer when there is room. So none was kept.
 
 It is open, as `known_issue_the_busiest_maker_gets_only_its_sliced_part_as_a_flood_ends`.

@@ -84,6 +84,9 @@ Each column had another host, and the machines' speed was raised meanwhile in ot
 
 - Where the floor is the share, costly takes get 1.16 floors. A holder whose link stalls by 50 ms sends 1.15 within the promise.
 - A stall on the holders' own links looks like a silence and then a burst. At most 200 ms of it may be made up, so one of over 400 ms leaves under 90% used.
+  Allowing an excess of 300, 400 or 600 ms left a stall of 500 ms at 82%. No allowance can do: at 2.4 times the capacity, admitting the first *x* ms' worth of the burst needs
+  *x* under 343 for the 2 s that end there, and over 720 for those that begin there. Copies would have to be drawn from the whole burst, whose length is not known. That was not built.
+  The contract excuses `unfair` around such a fault.
 
 ## What was left, in order
 
