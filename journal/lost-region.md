@@ -36,3 +36,14 @@ in three runs. The changes were not timed one by one.
 
 `slow_failover` was broken in one run of `region-loss` and two of `region-loss-burst`. One suspect, not confirmed: a copy
 whose original reached the new worker in a batch that was never certified is held there for about 110 ms.
+
+## The last few keys
+
+In a later run on a quiet machine, 13 keys of `region-loss` were slow. Its record shows two causes, and neither is mended.
+
+- Six belonged to connections that had left a gateway which the set-up's logins had made slow. The generator keeps no spare during that gateway's
+  probation, where the SDKs dial another at once. Then their only gateway froze.
+- The rest were sent in the last 70 ms of the second, and called in doubt before their clients had turned away. The SDKs send such a key again, and
+  the generator does not. [Fewer pings](bugs/gateway/clients-came-back-to-a-mute-region.md) should turn them sooner.
+
+After that change, one run each on a busy machine had 909 slow keys, and 2,513 in `fault-one-way`. The generator's own lag was 51 and 137 ms at p99.

@@ -8,3 +8,4 @@
 - **Cost:** Each of the three starts takes its full 3 s. If the seventh is only cut off and has a bad log too, three are bad,
   which a start by seven allows.
 - **Tests:** The node's `a_bad_sector_is_given_up_beside_one_empty_disk_if_the_seventh_is_away`.
+  On real processes the node exited six times before, and now trades at its fourth start.

@@ -23,3 +23,6 @@ to 1.47 s, against 1.13 and 1.21 in one run without. Some replica was then alway
 too busy to show a small gain.
 
 **Still open.** The workload still breaks the limit of 1 s on the whole start. That needs a quicker load and replay.
+
+A later run on a quiet machine made its first blocks after 750 and 831 ms, where 461 and 680 were allowed. Nothing else broke: its
+late messages had been [the generator's mistake](../testing/late-counted-from-before-a-cold-start.md).

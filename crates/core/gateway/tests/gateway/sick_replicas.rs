@@ -205,7 +205,9 @@ fn a_gateway_that_hears_blocks_across_a_cut_ails_from_the_first_word_of_it_if_it
 fn an_executor_with_no_sound_worker_in_sight_does_not_show_that_a_gateway_is_beyond_a_cut() {
     let mut rig = Rig::new();
     rig.faults.extend([3, 4, 5, 6].map(|replica| (executor(replica), Fault::Deaf)));
-    rig.faults.insert(worker(2), Fault::Unfit);
+    // With no spare executor left, it dials that of replica 2.
+    let unfit = [executor(1), worker(2), NodeId::Worker(ReplicaId(2), Shard(1))];
+    rig.faults.extend(unfit.map(|node| (node, Fault::Unfit)));
     [0, 1].into_iter().for_each(|replica| rig.hear(worker(replica), peer::ToGateway::CutOff(true)));
     for turn in 0..100 {
         rig.run_ms(10);
