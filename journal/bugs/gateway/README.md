@@ -46,3 +46,4 @@
 | With nearly full disks, a mass quote was called malformed and pulled nothing | [full-disks-called-a-quote-malformed](full-disks-called-a-quote-malformed.md) |
 | A gateway in a region that could not send said that it was well | [mute-gateway-said-it-was-well](mute-gateway-said-it-was-well.md) |
 | Clients came back to a region that could not send, and their pings delayed the rest | [clients-came-back-to-a-mute-region](clients-came-back-to-a-mute-region.md) |
+| Gateways left a relay together, for a lag that nobody would notice | [relays-were-left-in-herds](relays-were-left-in-herds.md) |

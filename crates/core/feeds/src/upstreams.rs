@@ -15,6 +15,8 @@ use crate::Want;
 
 /// Links that are kept while all is well. The other upstreams are dialled when there is no good spare.
 const WARM: usize = 2;
+/// A relay that supplies many is later than an idle spare. This much is a quarter of the age that a book may have.
+const HARMLESS_US: Micros = 25_000;
 
 pub struct Upstreams {
     group: Executors,
@@ -34,7 +36,7 @@ impl Upstreams {
     pub fn new(nodes: &[NodeId], timers: &Timers) -> Self {
         let peers = Peers::new(nodes.iter().enumerate().map(|(rank, &node)| (node, rank < WARM)), timers);
         Self {
-            group: Executors::new(peers, timers.executor_lag_us),
+            group: Executors::new(peers, timers.executor_lag_us).tolerating(HARMLESS_US),
             asked: BTreeMap::new(),
             next_id: 0,
             owed: None,
@@ -161,6 +163,27 @@ mod tests {
     fn a_bursts_delay_of_both_near_relays_sends_nobody_to_the_far_one() {
         let upstreams = behind_by(200);
         assert_eq!((upstreams.moves_total, upstreams.contains(FAR)), (0, false));
+    }
+
+    #[test]
+    fn a_relay_is_left_only_for_a_lag_that_a_subscriber_would_notice() {
+        for (late_ms, is_left) in [(20, false), (50, true)] {
+            let relays = [0, 1].map(|number| NodeId::Relay(RelayId(number)));
+            let mut upstreams = Upstreams::new(&relays, &Timers::new(2_000, 24_000));
+            for ms in (100..20_000_u64).step_by(5) {
+                for node in relays {
+                    let at_ms = ms - if upstreams.current() == Some(node) { late_ms } else { 0 };
+                    upstreams.heard(1_000 * ms, node, Height(at_ms / 25));
+                }
+                upstreams.review(1_000 * ms, Height(ms / 25), None, &mut Outbox::default());
+            }
+            assert_eq!(
+                upstreams.moves_total > 0,
+                is_left,
+                "{} moves for {late_ms} ms",
+                upstreams.moves_total
+            );
+        }
     }
 
     #[test]

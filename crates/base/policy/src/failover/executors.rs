@@ -46,6 +46,8 @@ pub struct Executors {
     patience_us: Micros,
     /// The most that the patience grows to where all are usually late.
     most_patience_us: Micros,
+    /// So much of a usual lag is held against nobody.
+    harmless_us: Micros,
 }
 
 impl Standing {
@@ -75,12 +77,18 @@ impl Executors {
             race: Race::default(),
             patience_us,
             most_patience_us: Micros::MAX,
+            harmless_us: 0,
         }
     }
 
     /// For a group that others can stand in for. Its usual lag is measured within it, so it could grow without end.
     pub fn never_later_than(self, most_patience_us: Micros) -> Self {
         Self { most_patience_us, ..self }
+    }
+
+    /// For a group that many share. They all see the same lags, and would move together.
+    pub fn tolerating(self, harmless_us: Micros) -> Self {
+        Self { harmless_us, ..self }
     }
 
     pub fn current(&self) -> Option<NodeId> {
@@ -212,7 +220,7 @@ impl Executors {
             standing.stalled = fit
                 && (standing.stands_still
                     || behind_us >= self.patience_us.max(self.most_patience_us.min(2 * best_us)));
-            let outdone = outdoes(best_us, standing.lag.usual_us());
+            let outdone = outdoes(best_us, standing.lag.usual_us().saturating_sub(self.harmless_us));
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
             if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + OUTDONE_US) {
                 self.peers.bar(now_us, rank);
