@@ -42,6 +42,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Quiet holders have no rows | [quiet-holders](quiet-holders.md) |
 | A copy is one hedged request | [one-hedged-request](one-hedged-request.md) |
 | Finding what the machines carry | [working-capacity](working-capacity.md) |
+| A venue that is too slow for its load | [too-slow](too-slow.md) |
 | What a message costs, and turns for costly takes | [cost-of-work](cost-of-work.md) |
 | Which answers to overload are needed | [fewer-mechanisms](fewer-mechanisms.md) |
 | Keeping a burst out of the executors' queue | [second-stage](second-stage.md) |

@@ -11,13 +11,15 @@ use tidewater_types::action::Operation;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::Ladder;
 use tidewater_types::{
-    AccountId, Action, Entry, GatewayId, HolderId, Key, MarketId, Micros, Price, REPLICAS, SenderId, Size,
+    AccountId, Action, Entry, GatewayId, HolderId, Key, MarketId, Micros, NodeId, Price, REPLICAS, SenderId,
+    Size,
 };
 
 use super::Story;
 use super::recovery::{one_gateway_each, p99_us, set_entry_us, trade};
 use crate::Random;
 use crate::clients::{Traders, public_key};
+use crate::outcome::Outcome;
 use crate::scenario::Scenario;
 
 const CROWD: Range<u32> = 11..211;
@@ -31,6 +33,7 @@ const AFTERMATH_MS: u64 = 500;
 struct Flood {
     ceiling_per_s: u32,
     speed_per_s: u32,
+    workers_bytes_per_s: f64,
     offered_per_s: u64,
     span_ms: u64,
     action: fn(SenderId, Key) -> Action,
@@ -43,6 +46,7 @@ struct Flood {
 const TENFOLD: Flood = Flood {
     ceiling_per_s: 2_000_000,
     speed_per_s: 500_000,
+    workers_bytes_per_s: f64::INFINITY,
     offered_per_s: 5_000_000,
     span_ms: 1_000,
     action: cancel_many,
@@ -52,6 +56,19 @@ const TENFOLD: Flood = Flood {
 
 /// Returns the p99 of the quiet holders' cancels: in a calm second, and then in each second of the flood.
 fn play(flood: Flood) -> Vec<Micros> {
+    let (p99s_us, outcome) = record(flood);
+    assert!(outcome.failure.is_none(), "{outcome}");
+    p99s_us
+}
+
+/// The same for a flood that breaks service promises. The venue must stay safe, and trade again after it.
+fn survive(flood: Flood) -> Vec<Micros> {
+    let (p99s_us, outcome) = record(flood);
+    assert!(outcome.report.as_ref().is_some_and(|it| it.is_safe()), "{outcome}");
+    p99s_us
+}
+
+fn record(flood: Flood) -> (Vec<Micros>, Outcome) {
     let mut random = Random::seed_from_u64(0);
     let scenario = Scenario { capacity: flood.ceiling_per_s, ..one_gateway_each(&mut random) };
     let mut story = Story::new(&scenario, random);
@@ -65,6 +82,11 @@ fn play(flood: Flood) -> Vec<Micros> {
     let world = &mut story.world;
     let traders = &mut Traders::new(0, &scenario, &mut world.random);
     set_entry_us(world, REPLICAS, 1e6 / f64::from(flood.speed_per_s));
+    for (node, effort) in world.nodes.iter().zip(&mut world.efforts) {
+        if matches!(node.id, NodeId::Worker(..)) {
+            effort.byte_us = 1e6 / flood.workers_bytes_per_s;
+        }
+    }
     story.measured.start = world.now_us();
     let (mut cancels, mut due) = (vec![trade(world, traders, QUIET_PER_MS, 1_000)], 0);
     cancels.resize(1 + flood.span_ms.div_ceil(1_000) as usize, Vec::new());
@@ -93,13 +115,18 @@ fn play(flood: Flood) -> Vec<Micros> {
     facts.weights.extend(QUIET.map(|holder| (holder, flood.quiet_weight)));
     // The venue admits nine tenths of the speed, and a floor may be four fifths of that.
     facts.capacity_floor = Some(flood.speed_per_s / 100 * 72);
+    let has_recovered = failure.is_none();
     let outcome = story.judge_by(facts, failure);
-    assert!(outcome.failure.is_none(), "{outcome}");
-    p99s_us
+    assert!(has_recovered, "{outcome}");
+    (p99s_us, outcome)
 }
 
 fn cancel_many(sender: SenderId, key: Key) -> Action {
     Action::CancelMany { orders: vec![OrderRef { sender, key }; 100] }
+}
+
+fn cancel_few(sender: SenderId, key: Key) -> Action {
+    Action::CancelMany { orders: vec![OrderRef { sender, key }; 10] }
 }
 
 fn mass_quote(_: SenderId, _: Key) -> Action {
@@ -147,7 +174,9 @@ fn of_a_crowd_that_is_nearly_alone_makes_nobody_late() {
 #[test]
 #[should_panic(expected = "quiet cancels were slow")]
 fn known_issue_quiet_cancels_take_at_most_twice_as_long_in_an_overloads_first_second() {
-    assert_within(2, &play(TENFOLD));
+    let p99s_us = play(TENFOLD);
+    assert!(p99s_us[1] <= 5 * p99s_us[0], "it has got worse: {p99s_us:?}");
+    assert_within(2, &p99s_us);
 }
 
 /// `workloads/big-burst.toml`, on executors that need half a second for it.
@@ -161,4 +190,25 @@ fn a_burst_that_has_ended_before_its_backlog_throttles_nobody() {
 #[test]
 fn a_flood_under_the_ceiling_makes_nobody_late() {
     play(Flood { speed_per_s: 150_000, offered_per_s: 600_000, ..TENFOLD });
+}
+
+/// Such a flood is not paced, and the capacity stays at 100,000 until half a second's work has queued.
+#[test]
+#[should_panic(expected = "quiet cancels were slow")]
+fn known_issue_executors_that_carry_less_than_a_normal_day_serve_quiet_cancels() {
+    let (speed_per_s, offered_per_s) = (60_000, 150_000);
+    let p99s_us =
+        survive(Flood { speed_per_s, offered_per_s, span_ms: 5_000, action: cancel_few, ..TENFOLD });
+    assert!(p99s_us[1] < 1_500_000 && p99s_us[5] < 250_000, "it has got worse: {p99s_us:?}");
+    assert_within(5, &p99s_us);
+}
+
+/// Gateways send a full worker all that they get, and send it again to each that they move to.
+#[test]
+#[should_panic(expected = "quiet cancels were slow")]
+fn known_issue_workers_that_cannot_read_a_flood_serve_quiet_cancels() {
+    let (speed_per_s, workers_bytes_per_s, offered_per_s) = (2_000_000, 2e6, 700_000);
+    let p99s_us =
+        survive(Flood { speed_per_s, workers_bytes_per_s, offered_per_s, span_ms: 3_000, ..TENFOLD });
+    assert_within(5, &p99s_us);
 }

@@ -1,6 +1,6 @@
-//! The time that an executor's work takes, for stories in which it can be overloaded. In all others it takes none.
+//! The time that an executor's or a worker's work takes, for stories in which it can be overloaded. In all others it takes none.
 //!
-//! Whatever passes between it and a gateway is charged by its length, so a new kind of question is never free.
+//! Whatever passes between an executor and a gateway is charged by its length, so a new kind of question is never free.
 
 use std::mem;
 
@@ -16,8 +16,11 @@ const SENT_BYTES_PER_ENTRY: f64 = 800.0;
 pub struct Effort {
     /// How long it takes to run one entry.
     pub entry_us: f64,
+    /// How long a worker takes to read one byte.
+    pub byte_us: f64,
     /// The work since the last poll.
     entries: f64,
+    bytes: f64,
     cost_done: u64,
     /// What it says leaves no sooner, since it speaks of work that ends then.
     pub(super) done_us: Micros,
@@ -25,6 +28,9 @@ pub struct Effort {
 
 impl Effort {
     pub(super) fn note_received(&mut self, from: NodeId, message: &Message) {
+        if self.byte_us > 0.0 && !matches!(from, NodeId::Primary(_)) {
+            self.bytes += codec::encode(message).len() as f64;
+        }
         if self.entry_us > 0.0 && matches!(from, NodeId::Gateway(_)) {
             self.entries += codec::encode(message).len() as f64 / ASKED_BYTES_PER_ENTRY;
         }
@@ -37,7 +43,7 @@ impl Effort {
                 self.entries += done.cost.saturating_sub(mem::replace(&mut self.cost_done, done.cost)) as f64;
             }
         }
-        self.done_us = now_us + (self.entries * self.entry_us) as Micros;
+        self.done_us = now_us + (self.entries * self.entry_us + self.bytes * self.byte_us) as Micros;
     }
 
     pub(super) fn note_sent(&mut self, message: &Message) {
@@ -48,6 +54,6 @@ impl Effort {
 
     /// How long it is busy after this poll.
     pub(super) fn take_us(&mut self) -> Micros {
-        (mem::take(&mut self.entries) * self.entry_us) as Micros
+        (mem::take(&mut self.entries) * self.entry_us + mem::take(&mut self.bytes) * self.byte_us) as Micros
     }
 }
