@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Archive, Catalog, Kind, Piece, SPANS};
 use tidewater_archivist::{Named, Which, join_epochs, join_recent, stored_folders};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
@@ -12,7 +13,7 @@ use tidewater_node::backup::lineage_of;
 use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
-use tidewater_verify::{WithTail, newest_mark};
+use tidewater_verify::WithTail;
 
 use super::table::remark;
 
@@ -59,8 +60,10 @@ impl Blocks {
 
 /// Says so if the files of these names are only the newest part of an archive.
 pub fn remark_on_the_store<'a>(names: impl Iterator<Item = &'a String> + Clone) {
-    let (mark, held) =
-        (newest_mark(names.clone()), Catalog::of(&Vec::from_iter(names.map(|it| (it.clone(), 0)))));
+    let (mark, held) = (
+        names.clone().filter_map(|it| Mark::parse(it)).max().unwrap_or_default(),
+        Catalog::of(&Vec::from_iter(names.map(|it| (it.clone(), 0)))),
+    );
     let has_all = |kind| held.covers(Piece::new(kind, u64::from(kind != Kind::Fates)..mark.end(kind)));
     if !Kind::ALL.into_iter().all(has_all) {
         remark(format_args!("This archive relies on the store for the blocks up to {}.", mark.height));

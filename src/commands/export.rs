@@ -36,7 +36,7 @@ fn export(Args { blocks, out }: &Args, archive: Archive) -> anyhow::Result<()> {
     let last = blocks.to().map_or(held.last().context("it holds no archive")?.end - 1, Height::number);
     let names = Vec::from_iter(archive.files.list()?.into_iter().map(|(name, _)| name));
     let (snapshots, stored) =
-        (Vec::from_iter(names.iter().filter_map(|it| Name::parse(it))), newest_mark(names.iter()));
+        (Vec::from_iter(names.iter().filter_map(|it| Name::parse(it))), newest_mark(&archive, &names));
     let first = match blocks.from() {
         Some(from) => from.number(),
         None => first_readable(&archive, &snapshots, first_to_read(&archive, stored, last)?..=last),

@@ -7,3 +7,5 @@
   the gateway, which may be minutes old.
 - **Fix:** Each client's connection moves that moment up when it first uses the link. So the link's next reads wait for a commit.
 - **Test:** `each_new_connection_brings_an_old_link_up_to_date_once`.
+- **Cost:** A modify by cloid reads first. Beside a program that connects anew for each poll with the same token, its median went from
+  55 to 83 ms with 20 ms between regions.

@@ -57,9 +57,10 @@ pub fn check_beginning(files: Arc<dyn Files>, to: Option<Height>) -> Result<(), 
     }
 }
 
-/// How far the folder with these files leaves the past to the store.
-pub fn newest_mark<'a>(names: impl Iterator<Item = &'a String>) -> Mark {
-    names.filter_map(|name| Mark::parse(name)).max().unwrap_or_default()
+/// How far the folder with these files leaves the past to the store. A mark counts only if its own block bears it out.
+pub fn newest_mark(archive: &Archive, names: &[String]) -> Mark {
+    let is_true = |mark: &Mark| matches!(archive.any_header(mark.number()), Ok(Some(it)) if mark.is_at(&it));
+    names.iter().filter_map(|name| Mark::parse(name)).filter(is_true).max().unwrap_or_default()
 }
 
 /// As [`Archive::first_to_read`], but after any gap in what is `stored`. A node that was away fetches none of that, and keeps its
@@ -101,7 +102,7 @@ impl Span {
         let mut snapshots: Vec<Name> = names.iter().filter_map(|name| Name::parse(name)).collect();
         snapshots.sort_unstable();
 
-        let (held, stored) = (archive.numbers(), newest_mark(names.iter()));
+        let (held, stored) = (archive.numbers(), newest_mark(&archive, &names));
         let last = match (to, held.last(), snapshots.last()) {
             (Some(to), ..) => to,
             (None, Some(last), _) => Height(last.end - 1),

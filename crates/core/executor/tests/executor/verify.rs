@@ -277,6 +277,9 @@ fn what_a_returning_replica_leaves_to_the_store_is_no_gap() {
     assert!(matches!(check(&disk, Some(1), None), Err(VerifyError::Missing(_))));
     remove(&disk, "stored-");
     assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(_))));
+    let of_another_chain = format!("stored-{:016}-{:032x}-{:016}", 1 << 20, 1, 1u64 << 50);
+    crate::failed_reads::store(&disk, &of_another_chain, Vec::new());
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(_))));
 
     store.set_down(false);
     for _ in 0..20 {

@@ -59,8 +59,9 @@ impl Copies {
         for &(OrderRef { sender, key }, serial) in attempts {
             for ticket in self.pending.of_key(sender, key).collect::<Vec<_>>() {
                 let copy = self.pending.get(ticket).expect("just found");
-                copy.duplicate |=
-                    matches!(copy.stage, Stage::Sent(_)) && copy.serial == serial && copy.hedges.is_empty();
+                copy.duplicate |= matches!(copy.stage, Stage::Sent(_) | Stage::Acked)
+                    && copy.serial == serial
+                    && copy.hedges.is_empty();
             }
         }
     }
@@ -89,6 +90,9 @@ impl Copies {
     ) {
         let Some(copy) = self.pending.get(ticket) else { return };
         if copy.stage != Stage::Sent(worker) {
+            // A look-up may have found its key committed before its worker spoke.
+            copy.duplicate |=
+                copy.stage == Stage::Acked && matches!(decline, Decline::Duplicate) && copy.hedges.is_empty();
             return self.end_hedge(judge, ticket, |it| it.worker == worker, decline, cx);
         }
         if let Some(spare) = copy.hedges.take_spare() {

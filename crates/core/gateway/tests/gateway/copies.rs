@@ -186,6 +186,40 @@ fn so_is_one_that_a_slower_executors_notice_answers() {
     assert_eq!(rig.verdicts(), [(1, outcome(false)), (2, outcome(true))]);
 }
 
+/// A copy that is with its worker, and whose key a look-up finds to have this fate, through another gateway.
+fn overtaken(rig: &mut Rig, fate: impl Fn(&Entry) -> Fate) -> (Entry, (NodeId, peer::Submission)) {
+    let entry = rig.submit_cancel(1);
+    let (sent, notice) =
+        (rig.submission(), peer::Notice { sender: ALICE, key: entry.key, fate: fate(&entry) });
+    rig.hear(executor(0), ToGateway::Fates(vec![notice]));
+    (entry, sent)
+}
+
+#[test]
+fn so_is_one_whose_key_was_found_committed_before_it_was_turned_away() {
+    for by_the_worker in [true, false] {
+        let mut rig = Rig::new();
+        let (entry, sent) = overtaken(&mut rig, |it| Fate::Committed { content: it.action.fingerprint() });
+        let message = block::OrderRef { sender: ALICE, key: entry.key };
+        match by_the_worker {
+            true => rig.decline(&sent, Decline::Duplicate),
+            false => rig.hear(executor(0), ToGateway::Duplicates(vec![(message, sent.1.serial)])),
+        }
+        rig.notify(&entry, ran(&entry));
+        assert_eq!(rig.verdicts(), [(1, Verdict::Ack), (1, outcome(true))]);
+    }
+}
+
+/// A fate does not say through which gateway its key came.
+#[test]
+#[should_panic(expected = "duplicate: false")]
+fn known_issue_a_copy_whose_twins_outcome_overtakes_it_is_marked_a_duplicate() {
+    let mut rig = Rig::new();
+    let (_, sent) = overtaken(&mut rig, ran);
+    rig.decline(&sent, Decline::Duplicate);
+    assert_eq!(rig.verdicts(), [(1, outcome(true))]);
+}
+
 #[test]
 fn so_is_one_whose_outcome_was_published_before_it_came() {
     let mut rig = Rig::new();
