@@ -31,9 +31,10 @@ confirmed, just before the disaster.
 | Drop every seal that is not known to be committed | Not built. A log learns of a commit only with its next sync, so an ordinary forced start would lose a confirmed block that its survivors hold |
 | Run those anchors again under heights of the new epoch | Not built. Where the seal had been confirmed, its outcomes would change their height, and a confirmed withdrawal would be called undone and then appear again |
 | Drop them only if the survivor ran on for long without hearing of their commit | Not built. It covers the leader that was cut off, but one that was only deaf would lose confirmed blocks |
+| Refuse to start until the operator says which | Not built. It would stop nearly every forced start, and helps only an operator who has a follower or a store that saw the other block |
 | Keep them | As it is. This is open |
 
-No rule is right in both cases. All disks and messages in reach are the same in the two, so a rule either serves that seal under its old height in
+Without such a witness, no rule is right in both cases. All disks and messages in reach are the same in the two, so a rule either serves that seal under its old height in
 both, or in neither. The first uses a height twice where the others went on. The second undoes a confirmed block that a survivor holds. A loss is the
 worse of the two, and a disaster that strikes all at once is the likelier case.
 

@@ -17,5 +17,7 @@
   just before B, and its clients sent the undone messages again, with their keys. Both lose the blocks up to the same height. Both folders then
   hold the same old files, and later blocks with the same heights, times, messages and balances. B is true in one and undone in the
   other. Once those keys are retired, only hashes tell the two apart. Each rests on the lost headers, and so on their lost input.
+  An independent reader agreed, with two notes. The second venue needs clocks that were set back, which the fault model allows. And a
+  snapshot from the fork's first 10 s could still hold a key that proves the blocks up to its own. That is not built.
 - **Test:** `a_copy_that_fills_the_hole_at_a_fork_under_rules_2_shows_the_older_files_to_be_true`, which failed without the fix,
   and `an_archive_with_a_hole_at_a_fork_under_rules_2_keeps_what_lies_before_and_serves_none_of_it`, in the executor's `epochs.rs`.
