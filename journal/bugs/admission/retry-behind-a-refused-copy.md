@@ -11,3 +11,7 @@
 - **Tests:** `hardly_any_retry_behind_an_order_that_is_then_refused_is_late_on_slow_links`. The rest is
   `known_issue_a_retry_behind_a_copy`, where up to 8% are late, and 13% were. The random refusals now mix their bits once more,
   since one key was refused at every attempt for 8 s.
+  That is only where half are refused. Both percentages are from before it, and the 8% is of ten seeds of the twelve.
+
+An independent reading, by a model that had not written it, found that the fix let one key have more attempts than the filter could count. The key could
+then be forgotten though one ran. A worker now stops at eight, and the filter counts 64.

@@ -113,8 +113,11 @@ pub fn refuse_copies_at_random(one_in: u64) {
 #[inline(always)]
 pub fn refuses_at_random(key: Key, serial: u32, class: Class) -> bool {
     let mix = |bits: u64| (bits ^ bits >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let draw =
-        |serial: u32| mix(mix(mix(key.as_u128() as u64) ^ u64::from(serial) << 2 ^ class as u64)) >> 32;
+    let draw = |serial: u32| {
+        let bits = mix(mix(key.as_u128() as u64) ^ u64::from(serial) << 2 ^ class as u64);
+        // That alone gives some ninety serials in a row the same lowest bit, and a key would be refused until it expires.
+        (if REFUSE_ONE_IN.get() == 2 { mix(bits) } else { bits }) >> 32
+    };
     if !cfg!(debug_assertions) || REFUSE_ONE_IN.get() == 0 {
         false
     } else if REFUSES_COPIES.get() {

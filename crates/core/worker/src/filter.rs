@@ -20,9 +20,9 @@ const CONTENT_BITS: u32 = 24;
 /// The marks: see [`Removed`].
 const OWN: u64 = 1;
 const TURNED_AWAY: u64 = 2;
-/// How many further attempts of it batches hold, up to 7.
+/// How many further attempts of it batches hold, up to 63.
 const TWIN: u64 = 4;
-const TWINS: u64 = 7 * TWIN;
+const TWINS: u64 = 63 * TWIN;
 const MARKS: u64 = OWN | TURNED_AWAY | TWINS;
 
 /// What was known of a key.
@@ -82,6 +82,12 @@ impl DuplicateFilter {
         })
     }
 
+    /// How many attempts of that entry batches hold, but for those that were refused.
+    pub fn attempts(&mut self, key: Key, print: u64) -> u64 {
+        let held = self.bucket(key).and_then(|it| it.find(name(print), |&held| held & !MARKS == print));
+        held.map_or(0, |held| 1 + (held & TWINS) / TWIN)
+    }
+
     /// If a batch holds that entry already, says whether this worker was the first to take it.
     #[inline]
     pub fn insert(&mut self, key: Key, print: u64, is_own: bool) -> Option<bool> {
@@ -138,7 +144,7 @@ mod tests {
         let (mut filter, sender, key) = (DuplicateFilter::new(1), SenderId(2), Key::new(50_000, 1));
         filter.advance(50_000);
         let print = filter.print_of_key(sender, key);
-        for attempts in 1..=7 {
+        for attempts in 1..=64 {
             (0..attempts).for_each(|_| _ = filter.insert(key, print, false));
             for left in (0..attempts).rev() {
                 assert!(filter.turns_away(key, print), "with {} of {attempts} left", left + 1);

@@ -19,6 +19,8 @@ use crate::watermark::Arrivals;
 /// Trials use no share, so this bounds them: enough for hundreds of gateways at once.
 const TRIAL_BYTES_PER_S: u64 = 1 << 20;
 const SAVED_TRIALS_US: Micros = 200_000;
+/// No second attempt takes a key beyond this, so the filter can count them though all seven workers add theirs at once.
+const MOST_ATTEMPTS: u64 = 8;
 
 pub struct Intake {
     pub admission: Admission,
@@ -79,7 +81,9 @@ impl Intake {
         }
         let print = self.filter.print(entry.key, &self.scratch);
         if !copy.insist && self.filter.turns_away(entry.key, print) {
-            if self.second_attempts.allow(now_us, copy.holder, self.scratch.len() as u64) {
+            if self.filter.attempts(entry.key, print) < MOST_ATTEMPTS
+                && self.second_attempts.allow(now_us, copy.holder, self.scratch.len() as u64)
+            {
                 Routed::rewrite(&mut self.scratch, Attempt { is_repeat: true, ..attempt });
                 self.filter.insert(entry.key, print, false);
                 self.authors[kind as usize].push(&self.scratch, entry.action.cost());

@@ -368,7 +368,7 @@ fn a_refused_attempt_turns_no_retry_away_and_frees_those_that_it_did() {
         // Its retries are turned away again once they have used up their second attempts.
         assert!(!is_duplicate(worker, number));
         let second_attempts = (0..1_000).take_while(|_| !is_duplicate(worker, number)).count();
-        assert!(if number == 1 { 1..200 } else { 0..1 }.contains(&second_attempts), "{second_attempts}");
+        assert_eq!(second_attempts, 7);
     }
 }
 
