@@ -40,3 +40,12 @@ Figures are the least and the most, in any 2 s, of the capacity's use and of flo
 
 One case is left. After 0.8 or 1.2 s with no commit, grants are judged together with the quotes that waited too, before the ledger knows how much those take.
 Parts then range from 0.86 to 1.13, or 0.80 to 1.18 (`known_issue_grants_and_costly_takes_*`). Such a gap is a fault, or breaks `stalled`.
+
+## Real processes
+
+Around a freeze of the primaries for 0.8 s, four takers got 9,996 to 10,032 of their 10,000. Before, they got 10,856 to 11,252.
+
+**`costly` still fails**, in one run each: `unfair` was 238 before, and 168 after. Before the sweep, flooders now get nearly the same in every 100 ms. In it, blocks
+last up to 264 ms, probes wait 1.2 s at p99, and the venue admits under half of its ceiling. Its shares are also still uneven: one flooder got 161,000 in 100 ms, and
+grants almost nothing for 2 s. I suspect that heavy lanes are released unevenly, so that one holder's copies end the flood of another whose copies still wait. The
+test in virtual time stops all heavy lanes together, so that is the next case to add.
