@@ -46,6 +46,6 @@ Parts then range from 0.86 to 1.13, or 0.80 to 1.18 (`known_issue_grants_and_cos
 Around a freeze of the primaries for 0.8 s, four takers got 9,996 to 10,032 of their 10,000. Before, they got 10,856 to 11,252.
 
 **`costly` still fails**, in one run each: `unfair` was 238 before, and 168 after. Before the sweep, flooders now get nearly the same in every 100 ms. In it, blocks
-last up to 264 ms, probes wait 1.2 s at p99, and the venue admits under half of its ceiling. Its shares are also still uneven: one flooder got 161,000 in 100 ms, and
+last up to 264 ms, probes wait 1.2 s at p99, and the worst 2 s admit 60% of the ceiling. None admits over 110% now. Shares are still uneven: one flooder got 161,000 in 100 ms, and
 grants almost nothing for 2 s. I suspect that heavy lanes are released unevenly, so that one holder's copies end the flood of another whose copies still wait. The
 test in virtual time stops all heavy lanes together, so that is the next case to add.
