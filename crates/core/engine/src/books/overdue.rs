@@ -8,7 +8,6 @@ use std::mem;
 
 use foldhash::HashSet;
 use tidewater_types::block::Removal;
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::{AccountId, Key, SenderId, UnixMillis};
 
 use super::order::{OrderId, Resting, name_of_id, order_id};
@@ -34,24 +33,17 @@ impl Trading<'_> {
         while steps < self.books.pace.timer_steps
             && let Some((at, sender)) = self.access.pop_dead_man()
         {
-            steps += self.timer_steps(Scope::of_sender(sender), |trading| trading.fire_switch(sender, at));
+            steps += 1 + self.fire_switch(sender, at).min(SMALL_SWEEP as usize);
         }
         steps = 0;
         while steps < self.books.pace.timer_steps
             && let Some((account, agent)) = self.access.pop_expired()
         {
-            let scope = Scope::of_agent(account, agent);
-            steps += self.timer_steps(scope, |trading| trading.sweep_all(scope, Removal::GrantExpired));
+            let orders = self.sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
+            steps += 1 + orders.min(SMALL_SWEEP as usize);
         }
         self.note_overdue();
         self.remove_expired();
-    }
-
-    /// Runs a timer's `sweep`. A large one leaves its orders for later, but reads every stop.
-    fn timer_steps(&mut self, scope: Scope, sweep: impl FnOnce(&mut Self) -> usize) -> usize {
-        let stops =
-            if self.block.has(OrderFix::TimersCountStops) { self.books.stops_in(scope).0.len() } else { 0 };
-        1 + sweep(self).min(SMALL_SWEEP as usize).max(stops)
     }
 
     fn fire_switch(&mut self, sender: SenderId, at: UnixMillis) -> usize {

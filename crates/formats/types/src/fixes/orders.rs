@@ -46,6 +46,4 @@ fixes! {
     RestingStopOutlivesSweep,
     /// An agent's order does not stand in for its owner's of the same key, nor the other way round.
     SharedKeysStayApart,
-    /// Every stop that a timer reads counts against the block's budget for timers.
-    TimersCountStops,
 }
