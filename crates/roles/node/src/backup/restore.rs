@@ -117,7 +117,9 @@ fn hand_over(cluster: &ClusterFile, node: NodeId) -> io::Result<()> {
         for path in inside.chain(folder.ancestors().take(2).map(Path::to_owned)) {
             if fs::symlink_metadata(&path)?.uid() == 0 && owner.uid() != 0 && is_root {
                 lchown(&path, Some(owner.uid()), Some(owner.gid()))?;
-                fs::File::open(path)?.sync_all()?;
+                if !path.is_symlink() {
+                    fs::File::open(path)?.sync_all()?;
+                }
             }
         }
     }
