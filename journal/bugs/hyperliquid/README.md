@@ -82,3 +82,4 @@
 | `userFills` and `orderUpdates` fell ever further behind at a gateway with no replica nearby | [channels-fell-ever-further-behind](channels-fell-ever-further-behind.md) |
 | A resent `cancelByCloid` that had succeeded called its order gone | [resent-cancel-was-called-gone](resent-cancel-was-called-gone.md) |
 | Before `finalize`, a cancel ahead of the clock was rejected for good | [early-cancel-was-rejected-for-good](early-cancel-was-rejected-for-good.md) |
+| A read got 503 from a venue that was only slow | [slow-block-was-called-unavailable](slow-block-was-called-unavailable.md) |

@@ -332,6 +332,11 @@ impl Gateway {
         self.watermarks.due_us()
     }
 
+    /// A longer time without a block is an outage. It grows when the whole venue is slow.
+    pub fn outage_us(&self) -> Micros {
+        self.venue.outage_us
+    }
+
     /// Those that every node is known to have.
     pub fn rules(&self) -> Rules {
         self.venue.rules

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::login::LinkTerms;
 use tidewater_types::seal::Rules;
-use tidewater_types::{Entry, Height, PublicKey};
+use tidewater_types::{Entry, Height, Micros, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// Requests of one connection that may wait for the gateway's thread.
@@ -27,14 +27,16 @@ pub fn new(wake: impl Fn() + Send + Sync + 'static) -> (Bridge, Port) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let woken = Arc::new(AtomicBool::new(false));
     let rules = Arc::new(AtomicU16::new(Rules::CURRENT.0));
+    let outage_us = Arc::new(AtomicU64::new(0));
     let shared = Shared {
         queue: sender,
         woken: woken.clone(),
         wake: Box::new(wake),
         next_id: AtomicU64::new(0),
         rules: rules.clone(),
+        outage_us: outage_us.clone(),
     };
-    (Bridge(Arc::new(shared)), Port { queue: receiver, woken, rules })
+    (Bridge(Arc::new(shared)), Port { queue: receiver, woken, rules, outage_us })
 }
 
 /// Names a connection of one bridge. It is never reused.
@@ -75,6 +77,7 @@ struct Shared {
     wake: Box<dyn Fn() + Send + Sync>,
     next_id: AtomicU64,
     rules: Arc<AtomicU16>,
+    outage_us: Arc<AtomicU64>,
 }
 
 /// The async end.
@@ -158,6 +161,11 @@ impl Requests {
         self.push(Event::SubmittedForLink { id, entry, link }).await
     }
 
+    /// How long the gateway now goes without a block before it calls that an outage.
+    pub fn outage_us(&self) -> Micros {
+        self.0.bridge.0.outage_us.load(Ordering::Relaxed)
+    }
+
     async fn push(&self, event: Event) -> Result<(), Stopped> {
         let permit = self.0.window.clone().acquire_owned().await.map_err(|_| Stopped)?;
         self.0.bridge.push((self.0.id, event, Some(permit)))
@@ -169,6 +177,7 @@ pub struct Port {
     queue: mpsc::UnboundedReceiver<Queued>,
     woken: Arc<AtomicBool>,
     rules: Arc<AtomicU16>,
+    outage_us: Arc<AtomicU64>,
 }
 
 impl Port {
@@ -177,6 +186,11 @@ impl Port {
         if self.rules.load(Ordering::Relaxed) != rules.0 {
             self.rules.store(rules.0, Ordering::Relaxed);
         }
+    }
+
+    /// See [`Requests::outage_us`].
+    pub fn set_outage_us(&self, outage_us: Micros) {
+        self.outage_us.store(outage_us, Ordering::Relaxed);
     }
 
     pub fn waiting(&self) -> usize {

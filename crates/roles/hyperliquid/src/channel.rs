@@ -249,6 +249,12 @@ impl Channel {
         Ok(timeout(ANSWER_TIME, reply).await.ok().and_then(Result::ok))
     }
 
+    /// They outlast what the gateway calls an outage, so a venue that is only slow is not called unavailable.
+    fn waits_ms(&self) -> impl Iterator<Item = u64> + use<> {
+        let more_s = (self.requests.outage_us() / 1_000_000).saturating_sub(1);
+        WAITS_MS.into_iter().chain(std::iter::repeat_n(1_000, more_s as usize))
+    }
+
     fn note(&self, outcome: Outcome) {
         let mut shared = lock(&self.shared);
         shared.answered = shared.answered.max(outcome.height);
@@ -291,7 +297,7 @@ impl Channel {
 
     /// What the key ran with, and did. `None` if it never will run. It waits a while for one that still may.
     pub async fn outcome_of(&self, key: Key) -> Result<Option<(Fingerprint, Outcome)>> {
-        for wait_ms in WAITS_MS {
+        for wait_ms in self.waits_ms() {
             match self.fate(key).await? {
                 Fate::Ran { content, outcome } => {
                     self.note(outcome);
@@ -310,7 +316,7 @@ impl Channel {
     /// Waits a while until no order with this cloid that has gone through here may still run.
     pub async fn settled(&self, label: Label) -> Result<()> {
         let mut keys = self.unsettled.keys(label);
-        for wait_ms in WAITS_MS {
+        for wait_ms in self.waits_ms() {
             while let Some(&key) = keys.last() {
                 match self.fate(key).await? {
                     Fate::Ran { outcome, .. } => self.note(outcome),
@@ -354,7 +360,7 @@ impl Channel {
 
     /// Waits a while until the newest block `is_wanted`.
     pub async fn wait_for_block(&self, is_wanted: impl Fn(BlockHeader) -> bool) -> Result<()> {
-        for wait_ms in WAITS_MS {
+        for wait_ms in self.waits_ms() {
             if unpack!(self.query_patiently(Query::Header { height: None }).await?, Answer::Header(it) => is_wanted(it))
             {
                 return Ok(());
@@ -366,7 +372,7 @@ impl Channel {
 
     /// For a query of the past, whose index may be a little behind the newest block.
     pub async fn query_patiently(&self, query: Query) -> Result<Answer> {
-        for wait_ms in WAITS_MS {
+        for wait_ms in self.waits_ms() {
             match self.query(query.clone()).await {
                 Err(failure) if failure.status == StatusCode::TOO_MANY_REQUESTS => {}
                 answer => return answer,

@@ -69,11 +69,22 @@ fn scripted(
     time: Arc<AtomicU64>,
     least: Arc<AtomicU64>,
     is_finalized: Arc<AtomicBool>,
+    reply: impl FnMut(Request) -> Option<Reply> + Send + 'static,
+) -> Bridge {
+    with_outage_after(1_000_000, time, least, is_finalized, reply)
+}
+
+fn with_outage_after(
+    outage_us: u64,
+    time: Arc<AtomicU64>,
+    least: Arc<AtomicU64>,
+    is_finalized: Arc<AtomicBool>,
     mut reply: impl FnMut(Request) -> Option<Reply> + Send + 'static,
 ) -> Bridge {
     let (woken, mut connections) = (Arc::new(Notify::new()), HashMap::new());
     let waker = woken.clone();
     let (bridge, mut port) = tidewater_bridge::new(move || waker.notify_one());
+    port.set_outage_us(outage_us);
     tokio::spawn(async move {
         loop {
             woken.notified().await;

@@ -172,3 +172,19 @@ async fn a_modify_finds_an_order_that_another_gateway_has_just_answered_for() {
     let trader = Trader::to_modify(&signed, &account, &modifies).await.unwrap();
     assert!(trader.modify(0, &modifies[0]).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_for_a_slow_block_until_the_gateway_would_call_that_an_outage() {
+    for (outage_s, is_answered) in [(1, false), (6, true)] {
+        let sealed = tokio::time::Instant::now() + std::time::Duration::from_secs(5);
+        let reply = move |request| {
+            let Request::Query { id, .. } = request else { unreachable!() };
+            let time = START + u64::from(tokio::time::Instant::now() >= sealed);
+            Some(Reply::Answer { id, answer: Answer::Header(BlockHeader { time, ..BlockHeader::default() }) })
+        };
+        let (time, least, is_finalized) = Default::default();
+        let bridge = with_outage_after(outage_s * 1_000_000, time, least, is_finalized, reply);
+        let channel = Channel::open(&bridge, None, || ()).await.unwrap();
+        assert_eq!(channel.catch_up_to_time(START + 1).await.is_ok(), is_answered);
+    }
+}

@@ -90,6 +90,7 @@ impl Bridged {
     /// Says whether input is left.
     pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
         self.port.set_rules(gateway.rules());
+        self.port.set_outage_us(gateway.outage_us());
         self.port.take(EVENTS_PER_TURN, |id, event| match event {
             Event::Opened(replies) => {
                 self.open.insert(
