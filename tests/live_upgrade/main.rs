@@ -50,8 +50,12 @@ fn replace_disk(venue: &mut Venue, release: Release, number: u8) {
 /// `release` runs every block so far again, from the store, and gets the same hashes.
 fn verify_store(venue: &Venue, traders: &Traders, release: Release) {
     let height = traders.await_trades();
-    let verified = eventually(|| venue.run(release, &format!("verify {URL} --dir . --from 1 --to {height}")));
-    assert!(verified.contains("blocks 1 to") && !verified.contains("by their hashes"), "{verified}");
+    let verified = eventually(|| {
+        let said = venue.run(release, &format!("verify {URL} --dir . --from 1 --to {height}"))?;
+        // Blocks' records can reach the store before what it takes to run them.
+        if said.contains("by their hashes") { Err(said) } else { Ok(said) }
+    });
+    assert!(verified.contains("blocks 1 to"), "{verified}");
 }
 
 #[test]

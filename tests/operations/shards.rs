@@ -92,10 +92,11 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
         succeed(&dir, "withdraw 1 --as ann --account 0");
     };
     venue.init_with_shards(3);
-    venue.start(|node| workers_from(2)(node) && !in_replicas(&[6])(node), "");
+    // The change waits only for replicas in reach, and any three may be slow to start. So four lack the new worker.
+    venue.start(|node| workers_from(2)(node) && in_replicas(&[0, 1, 2])(node), "");
     kill_all_and_withdraw(&mut venue);
     venue.await_problem("deals holders to 2 shards, until the workers of all 3 run");
-    venue.start(|node| workers_from(2)(node) && in_replicas(&[6])(node), "");
+    venue.start(|node| workers_from(2)(node) && in_replicas(&[3, 4, 5, 6])(node), "");
     venue.await_shards(3);
     kill_all_and_withdraw(&mut venue);
     venue.await_shards(3);

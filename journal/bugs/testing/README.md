@@ -19,3 +19,5 @@
 | The checker let each copy of one key use share | [twin-was-admitted-twice](twin-was-admitted-twice.md) |
 | The checker did not judge a holder that sends large messages seldom | [seldom-sender-starved-unseen](seldom-sender-starved-unseen.md) |
 | `bench` counted blocks from a height that it had seen before a cold start | [late-counted-from-before-a-cold-start](late-counted-from-before-a-cold-start.md) |
+| The tests of a change of workers and of a live upgrade failed a right venue | [tests-of-changes-raced](tests-of-changes-raced.md) |
+| The audit let most liquidations pass over a stop | [audit-passed-over-stops](audit-passed-over-stops.md) |

@@ -154,11 +154,45 @@ fn cancels_in_flight_as_a_shard_loses_its_fourth_worker_hold_no_block_up() {
     }
 }
 
-#[test]
-fn a_new_shard_gets_no_holders_until_its_workers_reach_each_other() {
+fn with_room_for_a_second_shard() -> (Scenario, Random) {
     let mut random = Random::seed_from_u64(0);
     let mut scenario = Scenario { first_shards: Some(1), ..Scenario::draw(0, Profile::Calm, &mut random) };
     scenario.layout.shards = 2;
+    (scenario, random)
+}
+
+/// Its worker starts at `start_us`.
+fn add_a_shard(world: &mut World, replica: ReplicaId, start_us: Micros) {
+    let worker = world.index(NodeId::Worker(replica, Shard(1)));
+    (world.nodes[worker].is_unlisted, world.nodes[worker].shards) = (false, 2);
+    world.start_at(start_us, worker);
+    let Some(Program::Primary(primary)) = &mut world.nodes[replica.index()].program else {
+        panic!("it is down")
+    };
+    primary.want_shards(2);
+}
+
+fn dealt(world: &World) -> u8 {
+    world.witness.proposal.as_ref().unwrap().dealt()
+}
+
+#[test]
+fn a_new_shard_gets_no_holders_until_every_replica_in_reach_has_its_worker() {
+    let (scenario, random) = with_room_for_a_second_shard();
+    let mut story = Story::new(&scenario, random);
+    story.found().unwrap();
+    let (last_us, world) = (story.world.now_us() + 5_000 * MS, &mut story.world);
+    for replica in ReplicaId::all() {
+        add_a_shard(world, replica, if replica.0 == 6 { last_us } else { world.now_us() });
+    }
+    world.run_for(last_us - world.now_us()).unwrap();
+    assert_eq!(dealt(world), 1);
+    world.run_until("the change", 2_000 * MS, |world| dealt(world) == 2).unwrap();
+}
+
+#[test]
+fn a_new_shard_gets_no_holders_until_its_workers_reach_each_other() {
+    let (scenario, random) = with_room_for_a_second_shard();
     let mut story = Story::new(&scenario, random);
     story.found().unwrap();
     let (open_us, world) = (story.world.now_us() + 2_000 * MS, &mut story.world);
@@ -171,14 +205,8 @@ fn a_new_shard_gets_no_holders_until_its_workers_reach_each_other() {
             let peer = world.index(NodeId::Worker(other, Shard(1)));
             world.network.path(worker, peer).cut_until_us = open_us;
         }
-        (world.nodes[worker].is_unlisted, world.nodes[worker].shards) = (false, 2);
-        world.start_at(world.now_us(), worker);
-        let Some(Program::Primary(primary)) = &mut world.nodes[replica.index()].program else {
-            panic!("it is down")
-        };
-        primary.want_shards(2);
+        add_a_shard(world, replica, world.now_us());
     }
-    let dealt = |world: &mut World| world.witness.proposal.as_ref().unwrap().dealt();
     world.run_for(open_us - world.now_us()).unwrap();
     assert_eq!(dealt(world), 1);
     let worker = world.index(NodeId::Worker(ReplicaId(0), Shard(1)));
