@@ -38,3 +38,11 @@ every promise. Snipers' takes had p99s of 87, 99 and 94 ms, against 90, 80 and 9
 | 1 | 31.3, 42.5 | 0.5% | 29.9, 38.2 | 0.1% |
 | 2 | 28.9, 36.2 | 0.15% | 34.0, 44.5 | 1.2% |
 | 3 | 28.8, 39.6 | 0.1% | 33.0, 44.8 | 1.6% |
+
+The same with 1aefd37f, whose gateways also remember the keys that they have just answered. All six runs kept every promise.
+
+| run | 0.4.0: p50, p99, ms | stolen | 1aefd37f: p50, p99, ms | stolen |
+|---|---|---|---|---|
+| 1 | 29.4, 40.2 | 0.3% | 29.9, 46.8 | 0.1% |
+| 2 | 28.9, 36.4 | 2.7% | 32.7, 45.3 | 2.8% |
+| 3 | 31.0, 40.2 | 0.1% | 37.8, 64.0 | 3.4% |
