@@ -8,3 +8,4 @@
 - **Fix:** The filter counts a key's attempts, up to eight, and forgets it only when all have been refused. Then none of 2,843
   retries was throttled.
 - **Test:** `a_key_is_free_again_only_once_each_of_its_attempts_is_refused`.
+- **Cost:** A count of attempts for each key in the filter. Not timed alone.

@@ -7,3 +7,4 @@
 - **Fix:** A request whose signature has been checked runs on in a task of its own. It keeps its connection's place meanwhile, so
   hanging up buys no room.
 - **Test:** `test_an_entry_gets_its_stop_though_the_client_hangs_up`.
+- **Cost:** One task for each signed request. Not timed.

@@ -6,3 +6,4 @@
 - **Cause:** A refusal as invalid does not settle a key that is in doubt, and the page never looked the key up.
 - **Fix:** It does.
 - **Test:** The end of `a_page_lists_and_cancels_orders_and_says_what_went_wrong`.
+- **Cost:** One more query, for a key that is in doubt.

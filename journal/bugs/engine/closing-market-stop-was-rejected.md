@@ -11,3 +11,5 @@ firing turns a market stop into an immediate-or-cancel order, so it lost that ex
 **Fix.** The firing moves the limit of such a stop in, as far as its margin needs.
 
 **Test.** `limit_is_kept::a_market_stop_that_only_closes_takes_what_it_can` in the engine's tests.
+
+**Cost.** Such a stop can fill in part.

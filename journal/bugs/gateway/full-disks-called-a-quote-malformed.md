@@ -6,3 +6,4 @@
 - **Cause:** The gateway cut the quote down to its cancels, and then checked its shape as if the client had.
 - **Fix:** The shape is checked first.
 - **Test:** `while_the_disks_are_nearly_full_further_mass_quotes_go_on_as_pulls`.
+- **Cost:** None.

@@ -11,3 +11,5 @@ exist.
 the list again.
 
 **Test.** `a_rejected_orders_terms_are_left_out_only_once_its_market_is_known_not_to_exist` in the JSON tests.
+
+**Cost.** One more query of the markets, for such an order.

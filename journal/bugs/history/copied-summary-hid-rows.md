@@ -9,3 +9,4 @@
 - **Fix:** All check it. A summary that does not fit its own span is made again. If only later spans disagree with it, those are
   made again, and until then reads of that stretch are `unavailable`.
 - **Test:** `another_stores_summary_of_the_same_name_hides_no_rows`.
+- **Cost:** Reads of such a stretch are `unavailable` until its spans have been made again.

@@ -7,3 +7,4 @@
   was not synced either.
 - **Fix:** Both are synced before the command ends.
 - **Test:** `a_restore_syncs_every_name_that_it_leaves`.
+- **Cost:** A few more syncs in `restore`.

@@ -11,3 +11,5 @@ that cloid then sold the position.
 
 **Test.** `a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_says_so`, in
 `crates/roles/hyperliquid`, and `test_an_exit_is_answered_only_with_a_cloid_that_it_has`.
+
+**Cost.** A bot must know such a stop by its oid.

@@ -9,3 +9,5 @@
 **Fix.** The handler says which field is wrong, and the field shrinks with the form.
 
 **Test.** `the_page_says_whether_orders_can_run…` in the clients' tests.
+
+**Cost.** None.

@@ -14,3 +14,5 @@ when it makes a new venue.
 
 **Test.** `a_retiring_worker_leaves_with_its_machine_and_holds_up_no_other_edit` and
 `a_refused_init_takes_no_step_of_the_authority` in the tests of operations.
+
+**Cost.** None.

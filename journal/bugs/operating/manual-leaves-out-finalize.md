@@ -9,3 +9,5 @@
 **Fix.** The steps end with `finalize`.
 
 **Test.** None: only the manual changed.
+
+**Cost.** None.

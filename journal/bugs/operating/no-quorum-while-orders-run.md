@@ -10,3 +10,5 @@
 would have silenced the alert when that region really is lost. Nodes of 0.4.0 do not report their links.
 
 **Test.** `the_alert_gives_the_same_cause_as_status_and_the_page` in the monitor's tests.
+
+**Cost.** Nodes report their links.

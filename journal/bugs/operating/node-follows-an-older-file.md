@@ -10,3 +10,5 @@
 that starts takes the file that it finds, and `status` then names it.
 
 **Test.** `a_file_that_would_let_an_old_key_in_again_is_not_followed` in the network's tests.
+
+**Cost.** Copying an older file back no longer undoes a change. `init` must do that.

@@ -12,3 +12,5 @@ paid twice. The words of `ReferenceUsed` no longer say that the payments are the
 them.
 
 **Test.** `payments_of_rules_4_still_count_and_vouch_only_for_what_is_known_of_them` in the engine's tests.
+
+**Cost.** The operator must look such a payment up by hand.

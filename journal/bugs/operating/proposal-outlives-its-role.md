@@ -10,3 +10,5 @@ that account alone.
 **Fix.** Under rules 5 a key keeps just the proposals that it still has the roles for.
 
 **Test.** `fixes::authority::proposal_needs_its_roles` in the engine's tests.
+
+**Cost.** A switch of rules 5.

@@ -9,3 +9,5 @@
 **Fix.** The check is gone. The right to read the account had been checked already.
 
 **Test.** `operators::the_reader_and_named_keys_get_the_operators_answer_about_working_orders` in the engine's tests.
+
+**Cost.** None.

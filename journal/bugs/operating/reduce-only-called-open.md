@@ -11,3 +11,5 @@ choice, so no alert fires. The metric is `markets_reduce_only`.
 
 **Test.** `reduce_only_markets_are_not_called_open` and
 `the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up`.
+
+**Cost.** One more metric.

@@ -11,3 +11,5 @@ receives money. Setting that very sum made all of it available, and counted as 0
 **Fix.** A rise is measured from the unspent part, and a cut from the whole. The greater counts.
 
 **Test.** `renewing_a_spent_cover_counts_in_full` in the engine's tests.
+
+**Cost.** Renewing a cover uses a key's limit, or needs a second key.

@@ -11,3 +11,5 @@ a complaint is about, which was filled first. So it adds the orders in the messa
 made. Past 500 orders, or for a large sweep, it says that some are left out.
 
 **Test.** `a_trace_finds_every_take_of_the_order_that_a_message_names` in the clients' tests.
+
+**Cost.** `trace` reads more blocks for such a message.

@@ -19,3 +19,5 @@ around it too (`payments_of_rules_4_still_count_and_vouch_only_for_what_is_known
 
 **Test.** `no_payment_takes_a_reference_with_an_unseen_character` in the command line, and
 `fixes::authority::reference_is_as_it_looks` in the engine's tests.
+
+**Cost.** A switch of rules 5. A script that passed such references must clean them.

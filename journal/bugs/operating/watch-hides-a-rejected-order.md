@@ -9,3 +9,5 @@
 **Fix.** It is current only for the update that it was fetched for.
 
 **Test.** `watch_shows_a_rejected_order_in_a_market_that_was_listed_after_it_began` in the clients' tests.
+
+**Cost.** `watch` fetches the markets again for such an order.

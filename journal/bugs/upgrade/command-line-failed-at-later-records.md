@@ -8,3 +8,4 @@
 - **Fix:** It passes over such records, and `operator log` says so. 0.4.0's cannot be helped, since a block must match its hash.
   The changelog has the upgrade step.
 - **Test:** `a_block_with_a_record_of_a_later_release_is_not_called_damaged`.
+- **Cost:** What it prints of such a block lacks those records.
