@@ -9,4 +9,6 @@ again.
 
 **Fix.** Both SDKs keep the answer and ask only for the header again, or take one that another query has got since.
 
-**Test.** The tester's script alone, with the Python SDK. The project has no test of it yet.
+**Test.** `an_answer_is_kept_while_the_query_that_dates_it_is_called_busy`, in the scripted tests of both SDKs.
+
+**Cost.** None.
