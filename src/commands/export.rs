@@ -39,7 +39,9 @@ fn export(Args { blocks, out }: &Args, archive: Archive) -> anyhow::Result<()> {
         (Vec::from_iter(names.iter().filter_map(|it| Name::parse(it))), newest_mark(&archive, &names));
     let first = match blocks.from() {
         Some(from) => from.number(),
-        None => first_readable(&archive, &snapshots, first_to_read(&archive, stored, last)?..=last),
+        None => {
+            first_readable(&archive, &snapshots, first_to_read(&archive, &snapshots, stored, last)?..=last)
+        }
     };
     ensure!(first <= last, "there is no block from {first} to {last}");
     let height = |number| {

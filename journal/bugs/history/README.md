@@ -100,3 +100,4 @@
 | `restore` exited before its marks were on the disk | [restore-left-marks-unsynced](restore-left-marks-unsynced.md) |
 | After a store was moved, pages lacked old rows and called themselves whole | [copied-summary-hid-rows](copied-summary-hid-rows.md) |
 | `verify` called a sound replica a mismatch, and `export` of one failed now and then | [sound-replica-was-a-mismatch](sound-replica-was-a-mismatch.md) |
+| `verify` and `export` passed over stored blocks before a gap in the records alone | [stored-blocks-were-passed-over](stored-blocks-were-passed-over.md) |

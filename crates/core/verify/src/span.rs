@@ -1,6 +1,6 @@
 //! Which blocks an archive should hold, and whether any is missing. It reads only a few of them.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use tidewater_archive::spans::Mark;
@@ -64,14 +64,28 @@ pub fn newest_mark(archive: &Archive, names: &[String]) -> Mark {
 }
 
 /// As [`Archive::first_to_read`], but after any gap in what is `stored`. A node that was away fetches none of that, and keeps its
-/// older pieces until it has read them back.
-pub fn first_to_read(archive: &Archive, stored: Mark, last: u64) -> Result<u64, ReadError> {
-    let later_runs =
-        [Kind::Input, Kind::Records].into_iter().flat_map(|it| archive.catalog.held(it).iter().skip(1));
+/// older pieces until it has read them back. Blocks that can be run from one of the `snapshots` are no gap.
+pub fn first_to_read(
+    archive: &Archive,
+    snapshots: &[Name],
+    stored: Mark,
+    last: u64,
+) -> Result<u64, ReadError> {
+    let gaps = |kind| {
+        let runs = archive.catalog.held(kind);
+        runs.iter().zip(runs.iter().skip(1)).map(|(before, after)| before.end..after.start)
+    };
+    let can_be_run = |gap: &Range<u64>| {
+        let mut firsts = snapshots.iter().map(|name| name.height.number() + 1);
+        firsts.any(|first| {
+            first <= gap.start && archive.catalog.covers(Piece::new(Kind::Input, first..gap.end))
+        })
+    };
     let mut held = archive.numbers();
-    later_runs
-        .filter(|run| run.start <= last.min(stored.number() + 1))
-        .for_each(|run| held.remove(0..run.start));
+    gaps(Kind::Input)
+        .chain(gaps(Kind::Records).filter(|gap| !can_be_run(gap)))
+        .filter(|gap| gap.end <= last.min(stored.number() + 1))
+        .for_each(|gap| held.remove(0..gap.end));
     archive.first_to_read(&held, last)
 }
 
@@ -112,7 +126,8 @@ impl Span {
             (None, None, _) => return Err(VerifyError::Empty),
         };
         let run = held.get(&last.number()).ok_or(VerifyError::Missing(last))?;
-        let first = from.map_or_else(|| first_to_read(&archive, stored, last.number()).map(Height), Ok)?;
+        let first =
+            from.map_or_else(|| first_to_read(&archive, &snapshots, stored, last.number()).map(Height), Ok)?;
         if first.number() > last.number() || first.number() == 0 {
             return Err(VerifyError::EmptyRange(first, last));
         } else if first.number() < run.start {

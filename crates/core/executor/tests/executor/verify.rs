@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Archive, Kind, NewPiece, Piece};
+use tidewater_runner::snapshot::Name;
 use tidewater_store::{FakeBucket, FakeDisk};
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
@@ -286,6 +288,27 @@ fn what_a_returning_replica_leaves_to_the_store_is_no_gap() {
         world.trade_ms(200, 1);
         check(&away.copy(), None, None).unwrap();
     }
+}
+
+#[test]
+fn stored_blocks_before_a_gap_in_the_records_alone_are_read_if_the_gap_can_be_run() {
+    let disk = archive(1);
+    let archive = Archive::open(Arc::new(disk.clone())).unwrap();
+    let lost = archive.catalog.pieces(Kind::Records).nth_back(1).unwrap().0;
+    let mark = Mark::new(&archive.header(Height(lost.end)).unwrap(), 0);
+    disk.handle().put(&mark.name(), Box::new(|_| Ok(())));
+    disk.settle();
+    remove(&disk, &lost.name());
+    let verified = check(&disk, None, None).unwrap();
+    assert_eq!(verified.first, Height(1));
+    assert!(verified.unrecorded_blocks >= lost.end - lost.start);
+
+    // The store has those blocks, so a node need not keep a snapshot to make them from.
+    let snapshots = disk.list().unwrap().into_iter().filter_map(|(file, _)| Name::parse(&file));
+    snapshots.filter(|it| it.height.number() < lost.end).for_each(|it| remove(&disk, &it.file()));
+    assert_eq!(check(&disk, None, None).unwrap().first, Height(lost.end));
+    remove(&disk, &mark.name());
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(_))));
 }
 
 /// With few snapshots, the fates go long before the blocks that a restart needs.
