@@ -1,7 +1,10 @@
 use std::fs::File;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
+use tidewater_cluster::Target;
+use tidewater_types::{Key, NodeId, ReplicaId};
 
 use crate::assert_says;
 use crate::support::Venue;
@@ -205,4 +208,21 @@ async fn watch_shows_a_rejected_order_in_a_market_that_was_listed_after_it_began
         line = lines.next_line().await.unwrap().unwrap();
     }
     assert_says(line, r#""market":"NEW""#);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_orders_time_counts_from_when_the_markets_have_been_read() {
+    let venue = Venue::start().await;
+    let quorum = || (3..7).map(|replica| Target::Node(NodeId::Primary(ReplicaId(replica))));
+    let paused_ms = venue.operator.client().now();
+    quorum().for_each(|primary| venue.cluster.pause(primary).unwrap());
+    // The first query waits for a block.
+    let placed = std::thread::scope(|scope| {
+        let placing = scope.spawn(|| run(venue.path(), "place buy 0.1 BTC-PERP 49000 --within-ms 10000", 0));
+        std::thread::sleep(Duration::from_secs(1));
+        quorum().for_each(|primary| venue.cluster.resume(primary).unwrap());
+        placing.join().unwrap()
+    });
+    let made_ms = key_of(&placed).parse::<Key>().unwrap().created();
+    assert!(made_ms > paused_ms + 500, "the venue paused at {paused_ms}, and the key is of {made_ms}");
 }

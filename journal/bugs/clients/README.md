@@ -41,3 +41,4 @@
 | An SDK left a sound gateway because its own process had paused | [own-pause-blamed-on-the-gateway](own-pause-blamed-on-the-gateway.md) |
 | A Hyperliquid client that hung up got its entry without its stop | [hang-up-left-half-a-request](hang-up-left-half-a-request.md) |
 | A new subscription over the limit could wait for ever, and say nothing | [new-subscription-waited-at-the-limit](new-subscription-waited-at-the-limit.md) |
+| `place --within-ms` was spent before the order was sent | [deadline-ran-during-a-query](deadline-ran-during-a-query.md) |

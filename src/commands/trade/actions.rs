@@ -10,10 +10,11 @@ use tidewater_client::Error;
 use tidewater_config::keys;
 use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
 use tidewater_types::label::Label;
-use tidewater_types::{Fate, Key, UnixMillis};
+use tidewater_types::units::Catalog;
+use tidewater_types::{AccountId, Fate, Key, UnixMillis};
 
 use super::message::Keyed;
-use super::session::{DEFAULT_TRADER, Venue};
+use super::session::{DEFAULT_TRADER, Session, Venue};
 use super::stops::{Trigger, WHOLE_POSITION, check_no_fills_are_ignored};
 
 #[derive(clap::Subcommand)]
@@ -339,11 +340,27 @@ impl Command {
             | Self::Withdraw { sending, .. } => sending,
         }
     }
+
+    /// An order's deadline counts from its key, so its queries come before that is made.
+    async fn read_for_order(&self, session: &Session) -> anyhow::Result<Catalog> {
+        let (Self::Place { order, .. } | Self::Replace { order, .. }) = self else {
+            return Ok(Catalog::default());
+        };
+        let catalog = session.catalog().await?;
+        if let Self::Replace { old, ignore_fills: false, .. } = *self
+            && order.trigger.is_given()
+            && order.size != WHOLE_POSITION
+        {
+            check_no_fills_are_ignored(session, old, AccountId(order.on.account)).await?;
+        }
+        Ok(catalog)
+    }
 }
 
 pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     let Sending { key, venue } = command.sending();
     let (key, session) = (*key, venue.clone().login(DEFAULT_TRADER).await?);
+    let catalog = command.read_for_order(&session).await?;
     let key = key.map_or_else(|| Keyed::Fresh(session.sender.client().dated_key()), Keyed::Again);
     // Times count from the key's, so that the same line with `--key` is the same message.
     let made = key.key().created();
@@ -361,11 +378,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::CancelMany { orders: orders.into_iter().map(name).collect() }
         }
         Command::Replace { old, order, ignore_fills, .. } => match (json::Key(old), order.describe(made)) {
-            (old, order) if ignore_fills => Action::Replace { old, order },
-            (old, order) if order.trigger.is_some() => {
-                check_no_fills_are_ignored(&session, old.0, &order).await?;
-                Action::Replace { old, order }
-            }
+            (old, order) if ignore_fills || order.trigger.is_some() => Action::Replace { old, order },
             (old, order) => Action::Amend { old, order },
         },
         Command::Quote { market, bids, asks, on, .. } => {
@@ -440,5 +453,5 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::Withdraw { account: on.account, amount: Decimal(amount) }
         }
     };
-    session.send_under(action, key).await
+    session.send_under(action, key, &catalog).await
 }

@@ -7,6 +7,7 @@ use tidewater_client::{Failure, Pending};
 use tidewater_json as json;
 use tidewater_types::block::OrderRef;
 use tidewater_types::detail::Detail;
+use tidewater_types::units::Catalog;
 use tidewater_types::{Action, Effect, Height, Key, Outcome, Rejection, Side};
 
 use super::session::{Session, UNKNOWN_FATE, explain};
@@ -47,12 +48,17 @@ impl Session {
     /// Sends a message and prints its fate. The exit code is 0 if it did what was asked.
     pub async fn send(&self, action: json::Action, key: Option<Key>) -> anyhow::Result<ExitCode> {
         let key = key.map_or_else(|| Keyed::Fresh(self.sender.client().dated_key()), Keyed::Again);
-        self.send_under(action, key).await
+        self.send_under(action, key, &Catalog::default()).await
     }
 
-    pub async fn send_under(&self, action: json::Action, key: Keyed) -> anyhow::Result<ExitCode> {
+    pub async fn send_under(
+        &self,
+        action: json::Action,
+        key: Keyed,
+        known: &Catalog,
+    ) -> anyhow::Result<ExitCode> {
         let symbols = action.priced_symbols();
-        let action = self.translate(|catalog| action.resolve(catalog)).await?;
+        let action = self.translate_with(known, |catalog| action.resolve(catalog)).await?;
         let pending = self.submit(key, action.clone()).await;
         self.announce_key(key.key());
         let fate = self.sender.explained(pending).await;

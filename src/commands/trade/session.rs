@@ -179,7 +179,16 @@ impl Session {
         &self,
         translate: impl Fn(&Catalog) -> Result<T, json::Invalid>,
     ) -> anyhow::Result<T> {
-        match translate(&Catalog::default()) {
+        self.translate_with(&Catalog::default(), translate).await
+    }
+
+    /// Likewise, with the markets that are `known` already.
+    pub async fn translate_with<T>(
+        &self,
+        known: &Catalog,
+        translate: impl Fn(&Catalog) -> Result<T, json::Invalid>,
+    ) -> anyhow::Result<T> {
+        match translate(known) {
             Err(invalid) if invalid.is_unknown_market() => Ok(translate(&self.catalog().await?)?),
             translated => Ok(translated?),
         }

@@ -29,6 +29,10 @@ pub struct Trigger {
 }
 
 impl Trigger {
+    pub fn is_given(&self) -> bool {
+        self.stop.is_some() || self.take_profit.is_some()
+    }
+
     pub fn describe(self, whole_position: bool) -> Option<Box<json::Trigger>> {
         let kind = if self.stop.is_some() { TriggerKind::Stop } else { TriggerKind::TakeProfit };
         let (price, [entry, pair]) =
@@ -42,12 +46,9 @@ impl Trigger {
 pub async fn check_no_fills_are_ignored(
     session: &Session,
     old: Key,
-    stop: &json::Order,
+    account: AccountId,
 ) -> anyhow::Result<()> {
-    if stop.trigger.as_ref().is_some_and(|it| it.whole_position) {
-        return Ok(());
-    }
-    let (sender, account) = (&session.sender, AccountId(stop.account));
+    let sender = &session.sender;
     let may_have_fills = sender.stops(account).await?.iter().any(|it| it.name.key == old && it.filled.0 > 0)
         || sender.open_orders(account).await?.iter().any(|it| it.order.key == old);
     anyhow::ensure!(

@@ -94,7 +94,7 @@ pub async fn run(command: Command, session: &Session, key: Option<Key>) -> Resul
             let action = proposal.ok_or(Rejection::UnknownProposal)?.action;
             remark(format_args!("approving {}", json!(action)));
             let key = key.map_or_else(|| Keyed::Fresh(Key::new(before, rand::random())), Keyed::Again);
-            return session.send_under(action, key).await;
+            return session.send_under(action, key, &Default::default()).await;
         }
         Command::DropProposal { id } => Action::Admin(Admin::DropProposal { id }),
     };
