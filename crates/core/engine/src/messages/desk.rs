@@ -36,24 +36,30 @@ pub struct Desk<'a> {
     pub refusals: &'a mut Vec<Refused>,
 }
 
+/// An engine's desk. Unlike a method, it leaves the block and the books free for the lean path's other threads.
+macro_rules! desk {
+    ($engine:ident, $height:expr, $switches:expr, $ticks:expr) => {
+        $crate::messages::desk::Desk {
+            clock: &$engine.clock,
+            height: $height,
+            switches: $switches,
+            policy: $engine.policy.get(),
+            shares: &mut $engine.shares,
+            keys: &mut $engine.keys,
+            access: &$engine.access,
+            fences: &mut $engine.fences,
+            ticks: $ticks,
+            queues: &mut $engine.queues,
+            refusals: &mut $engine.refusals,
+        }
+    };
+}
+pub(super) use desk;
+
 impl Engine {
     #[inline(always)]
     pub(crate) fn desk(&mut self) -> Desk<'_> {
-        let Self { clock, block, policy, shares, keys, access, fences, books, queues, refusals, .. } = self;
-        let (height, policy, ticks) = (block.height(), policy.get(), books.ticks());
-        Desk {
-            clock,
-            height,
-            switches: block.switches(),
-            policy,
-            shares,
-            keys,
-            access,
-            fences,
-            ticks,
-            queues,
-            refusals,
-        }
+        desk!(self, self.block.height(), self.block.switches(), self.books.ticks())
     }
 }
 

@@ -24,7 +24,7 @@ use self::decide::Decider;
 use self::scribe::Piece;
 use self::since::Since;
 use self::vet::{Vetted, Vetter};
-use super::desk::Desk;
+use super::desk::desk;
 use super::intake::Reader;
 use crate::books::{MOVES_PER_CHANGE, Part};
 use crate::pipeline::pipeline;
@@ -153,27 +153,15 @@ impl Engine {
         (since, spare): (&mut Since, &mut Piece),
         notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> usize {
-        let Self { clock, block, policy, shares, keys, access, fences, queues, refusals, .. } = self;
+        let block = &mut self.block;
         let (crew, height, mut unwritten, mut decided) = (&self.lean.crew, block.height(), entries, 0);
         let switches = block.switches();
         let mut scribe = move |piece: &Piece| piece.write(&mut unwritten, block, notify);
         self.books.write_behind(
             (&mut self.accounts, &self.markets),
-            access.grants().version(),
+            self.access.grants().version(),
             |rows, ticks, followers| {
-                let desk = Desk {
-                    clock,
-                    height,
-                    switches,
-                    policy: policy.get(),
-                    shares,
-                    keys,
-                    access,
-                    fences,
-                    ticks,
-                    queues,
-                    refusals,
-                };
+                let desk = desk!(self, height, switches, ticks);
                 let (mut decider, [stakes, levels, sums]) = (Decider::new(desk, rows, since), followers);
                 let most = entries.len().div_ceil(size);
                 crew.relay(most, [stakes, &mut scribe, levels, sums], |hand_out| {
