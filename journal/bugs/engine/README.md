@@ -15,6 +15,7 @@
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](ended-keys-still-ran.md) |
 | Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](ended-orders-still-counted.md) |
 | Orders that had expired kept takers from live ones | [expired-orders-blocked-live-ones](expired-orders-blocked-live-ones.md) |
+| While expired orders waited to be removed, replicas made different blocks | [expired-orders-split-the-replicas](expired-orders-split-the-replicas.md) |
 | Python's `submit(key=…)` said `KeyReused` of the very action that had run | [false-key-reused-in-a-new-market](false-key-reused-in-a-new-market.md) |
 | An owner's cancel said that a filled order had never run | [filled-order-never-ran](filled-order-never-ran.md) |
 | One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](future-cancel-all-bars-orders.md) |

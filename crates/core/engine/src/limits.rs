@@ -37,12 +37,12 @@ pub const MAX_GRANTS_PER_OWNER: u32 = 100_000;
 pub const MAX_SUPERVISORS: usize = 16;
 /// Of one account, and of one sender.
 pub const MAX_OPEN_ORDERS: u32 = sized(100_000, 40) as u32;
-pub const MAX_ORDERS: usize = 64_000_000;
+pub const MAX_ORDERS: usize = sized(64_000_000, 200);
 /// Waiting stops. A holder may have so many for each unit of its weight.
-pub const STOPS_PER_WEIGHT: u32 = 1_000;
+pub const STOPS_PER_WEIGHT: u32 = sized(1_000, 10) as u32;
 pub const MAX_STOPS_PER_HOLDER: u32 = 100_000;
 pub const MAX_STOPS_PER_POSITION: usize = sized(32, 4);
-pub const MAX_STOPS: usize = 16_000_000;
+pub const MAX_STOPS: usize = sized(16_000_000, 30);
 /// The agents among whose orders an owner's cancel looks for its key.
 pub const MAX_AGENTS_SEARCHED: usize = sized(256, 3);
 pub const MAX_WEIGHT: u32 = 1_000_000;
@@ -59,7 +59,7 @@ pub const FUND_PARTS: i128 = 4;
 /// The most resting orders that one incoming order may meet. Its rest is then dropped.
 pub const MAX_MATCHES: usize = sized(4096, 4);
 /// An order reads so many beyond what its margin reaches, to see whether it could trade there.
-pub const MAX_LOOKS_BEYOND: u32 = 64;
+pub const MAX_LOOKS_BEYOND: u32 = sized(64, 2) as u32;
 /// A message's list price covers this many steps, and each further step costs 1.
 pub const FREE_STEPS: usize = sized(32, 0);
 /// For each resting order that an order meets, and as many again if it goes on to trade.
@@ -80,7 +80,7 @@ pub const STOPS_FOUND_PER_FIRING: usize = sized(8, 2);
 pub const STOP_PAUSE_MS: u64 = 100;
 pub const MAX_STOP_PAUSE_DOUBLINGS: u8 = 4;
 /// A sweep of one market takes a step for so many of its sender's stops in others.
-pub const STOPS_PER_SEARCH_STEP: usize = 32;
+pub const STOPS_PER_SEARCH_STEP: usize = sized(32, 1);
 /// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
 pub const MAX_LIQUIDATION_STEPS: usize = sized(8192, 16);
 pub const MIN_LIQUIDATION_STEPS: usize = sized(1024, 8);
@@ -100,7 +100,7 @@ pub const MOST_FORGETTINGS: u32 = sized(16, 1) as u32;
 pub const CROWD: usize = sized(32, 2);
 pub const MAX_CROWD_POSITIONS: usize = sized(65_536, 12);
 /// Reading so many of their positions is one step.
-pub const READS_PER_STEP: usize = 16;
+pub const READS_PER_STEP: usize = sized(16, 2);
 /// Whatever the budget, each market with a passed liquidation price gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
 /// Positions that one search reads to find out which markets can be settled. Only quick searches follow a longer one,
@@ -108,9 +108,9 @@ pub const BLOCKS_PER_TURN: usize = 8;
 pub const SETTLING_STEPS: usize = sized(262_144, 48);
 pub const QUICK_SETTLING_STEPS: usize = sized(4096, 12);
 /// The pledges that a block reads to plan for rings. Past that, money goes round once in a block.
-pub const RING_STEPS: usize = 1 << 16;
+pub const RING_STEPS: usize = sized(1 << 16, 8);
 /// How often one debtor passes money on in a plan for a ring of pledges.
-pub const RING_PASSES: u32 = 64;
+pub const RING_PASSES: u32 = sized(64, 2) as u32;
 /// Rounding can keep a few units of money going round a ring. Up to this much does not keep its pledges from being final.
 pub const RING_DUST: i128 = 1_000;
 /// Positions that pay funding in one block.
@@ -122,9 +122,9 @@ pub const SMALL_SWEEP: u32 = sized(256, 2) as u32;
 /// A block clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
 pub const CLEARED_PER_BLOCK: usize = sized(4096, 1);
 pub const CLEARING_MS: u64 = 1_750;
-pub const EXPIRED_PER_BLOCK: usize = 4096;
+pub const EXPIRED_PER_BLOCK: usize = sized(4096, 1);
 /// A block searches so many orders for expired ones that are in a message's way, and after that only up to [`SMALL_SWEEP`] at a time.
-pub const SEARCHED_PER_BLOCK: u32 = 1 << 18;
+pub const SEARCHED_PER_BLOCK: u32 = sized(1 << 18, 8) as u32;
 /// Dead-man switches fired and the orders that they remove, after which the rest wait for their
 /// turn in a later block. Expiring grants have as many.
 pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);

@@ -1,7 +1,8 @@
 //! Engines that must agree, under seeded traffic.
 //!
 //! These are unit tests so that every threshold of size is [tiny](crate::limits::sized). A venue of eight accounts then
-//! has large sweeps, overdue timers, refusals, takes that are cut or wait, and rows that are dropped. `TWIN_SEEDS=100000` runs more.
+//! has large sweeps, overdue timers, refusals, takes that are cut or wait, and rows that are dropped. `TWIN_SEEDS=100000` runs more,
+//! from `FIRST_SEED` on.
 
 mod copy;
 mod lean;
@@ -24,7 +25,9 @@ const BLOCKS: usize = 100;
 
 fn for_each_seed(usual: u64, run: impl Fn(u64)) {
     let seeds = std::env::var("TWIN_SEEDS").map_or(usual, |seeds| seeds.parse().expect("a number of seeds"));
-    let mut failed = (0..seeds).filter(|&seed| catch_unwind(AssertUnwindSafe(|| run(seed))).is_err());
+    let first = std::env::var("FIRST_SEED").map_or(0, |seed| seed.parse().expect("a seed"));
+    let mut failed =
+        (first..first + seeds).filter(|&seed| catch_unwind(AssertUnwindSafe(|| run(seed))).is_err());
     assert_eq!(failed.next(), None, "this seed fails");
 }
 
@@ -85,6 +88,7 @@ fn nothing_that_a_snapshot_leaves_out_reaches_a_block() {
                 assert_eq!(block.header, its_block.header);
                 if rough.traffic.one_in(one_in) {
                     *twin = restored(&twin.snapshot());
+                    assert_eq!(twin.state_hash(), block.header.state, "a restore changes the state");
                 }
             }
             for twin in &twins {
@@ -120,6 +124,7 @@ fn an_order_that_has_ended_counts_for_nothing() {
         let mut rough = Rough::new(seed).without_budgets();
         let [mut lazy, mut eager] = [(); 2].map(|()| Engine::new(&genesis()));
         eager.books.make_eager();
+        [&mut lazy, &mut eager].into_iter().for_each(|it| it.books.remove_expired_at_once());
         for _ in 0..BLOCKS {
             let input = rough.block();
             let [block, eagers] = [&mut lazy, &mut eager].map(|engine| play(engine, &input));

@@ -15,7 +15,7 @@ use tidewater_types::fixes::OrderFix;
 use super::order::{Resting, order_id};
 use super::sweeps::{Book, Place, place};
 use super::{Books, Trading};
-use crate::limits::{EXPIRED_PER_BLOCK, SEARCHED_PER_BLOCK, SMALL_SWEEP};
+use crate::limits::{SEARCHED_PER_BLOCK, SMALL_SWEEP};
 use crate::scope::Scope;
 use crate::store::{Keyed, Ordered, Row, Slot, Table};
 
@@ -127,7 +127,7 @@ impl Books {
 
 impl Trading<'_> {
     pub(super) fn remove_expired(&mut self) {
-        for _ in 0..EXPIRED_PER_BLOCK {
+        for _ in 0..self.books.pace.expired {
             let Some(name) = self.books.expiries.first_due(self.now) else { break };
             self.expire(name);
         }
@@ -170,7 +170,8 @@ impl Trading<'_> {
         self.remove(order_id(sender, key), Removal::EXPIRED);
     }
 
-    fn note_overdue_expiries(&mut self) {
+    /// A block ends with this, so a restore that calls it changes nothing.
+    pub fn note_overdue_expiries(&mut self) {
         let expiries = &mut self.books.expiries;
         let earliest = expiries.sorted.first().map_or(UnixMillis::MAX, |first| first.at);
         let has_any = earliest < self.now && self.block.has(OrderFix::ExpiredOrdersGiveWay);

@@ -64,7 +64,7 @@ use crate::accounts::Accounts;
 use crate::block::OpenBlock;
 use crate::controls::Controls;
 use crate::fences::Fences;
-use crate::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
+use crate::limits::{EXPIRED_PER_BLOCK, SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use crate::markets::Markets;
 use crate::scope::Scope;
 use crate::store::{Ordered, Sighting, Table};
@@ -119,11 +119,12 @@ pub struct Trading<'a> {
 struct Pace {
     small_sweep: u32,
     timer_steps: usize,
+    expired: usize,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { small_sweep: SMALL_SWEEP, timer_steps: TIMER_STEPS_PER_BLOCK }
+        Self { small_sweep: SMALL_SWEEP, timer_steps: TIMER_STEPS_PER_BLOCK, expired: EXPIRED_PER_BLOCK }
     }
 }
 
@@ -188,7 +189,13 @@ impl Books {
     /// From now on every order is removed as it ends.
     #[cfg(test)]
     pub fn make_eager(&mut self) {
-        self.pace = Pace { small_sweep: u32::MAX, timer_steps: usize::MAX };
+        self.pace = Pace { small_sweep: u32::MAX, timer_steps: usize::MAX, ..self.pace };
+    }
+
+    /// From now on no expiry is overdue.
+    #[cfg(test)]
+    pub fn remove_expired_at_once(&mut self) {
+        self.pace.expired = usize::MAX;
     }
 
     #[cfg(test)]

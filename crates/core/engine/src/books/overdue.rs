@@ -54,6 +54,7 @@ impl Trading<'_> {
     pub fn note_overdue(&mut self) {
         self.access.note_overdue(self.now);
         self.books.searched_for_overdue = HashSet::default();
+        self.note_overdue_expiries();
         self.books.expiries.forget_searches();
         self.books.sweeps.forget_clear();
     }
@@ -129,6 +130,12 @@ impl Trading<'_> {
 }
 
 impl Books {
+    /// If so, any message may have to fire a timer or remove an expired order, which only the full rules do.
+    #[inline(always)]
+    pub fn any_overdue(&self, access: &Access) -> bool {
+        access.any_overdue() || self.expiries.any_overdue()
+    }
+
     #[inline(always)]
     pub fn any_ended(&self, access: &Access) -> bool {
         self.sweeps.any() || access.any_overdue()

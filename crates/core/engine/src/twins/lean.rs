@@ -7,13 +7,14 @@ use std::thread;
 
 use rand::prelude::*;
 use tidewater_types::batch::Routed;
+use tidewater_types::seal::Rules;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::*;
 
 use super::rough::{Input, Rough};
 use super::{BLOCKS, assert_same, for_each_seed, play, records};
 use crate::generate::{Traffic, add_attempts};
-use crate::venue::genesis;
+use crate::venue::{genesis, restored};
 use crate::{Crew, Engine, Helpers};
 
 /// So many threads are started for each job. With none, every table is as far behind as it can be.
@@ -49,7 +50,7 @@ impl Helpers for Threads {
     }
 }
 
-/// A long run of plain entries, made from recent orders. They name one another, cross, repeat and overtake.
+/// A long run of plain entries, made from recent orders. They name one another, cross, repeat, reuse keys and overtake.
 fn flurry(traffic: &mut Traffic) -> Vec<Routed> {
     let (Traffic { rng, made, now, .. }, mut batch) = (traffic, Vec::new());
     for _ in 0..rng.random_range(0..24) {
@@ -64,7 +65,8 @@ fn flurry(traffic: &mut Traffic) -> Vec<Routed> {
             1 => Order { time_in_force, size, side: order.side.opposite(), ..order },
             _ => Order { time_in_force, size, price, reduce_only: false, ..order },
         };
-        let key = Key::new(*now, rng.random());
+        let used = made.iter().rev().filter(|it| it.sender == like.sender).nth(rng.random_range(0..4));
+        let key = used.filter(|_| rng.random_ratio(1, 12)).map_or(Key::new(*now, rng.random()), |it| it.key);
         let entry = match rng.random_range(0..12) {
             0 => like,
             1..4 => Entry { key, action: Action::Cancel { order: like.key }, ..like },
@@ -80,10 +82,13 @@ fn flurry(traffic: &mut Traffic) -> Vec<Routed> {
 }
 
 /// One twin decodes every entry, loads nothing ahead and never takes the short way. Returns how many the other did.
-fn compare(seed: u64, crew: Crew, blocks: usize) -> u64 {
+/// That one is restored now and then, which empties its caches. Some begin under rules 4.
+fn compare(seed: u64, crew: impl Fn() -> Crew, blocks: usize) -> u64 {
     let mut rough = Rough::new(seed);
-    let [mut lean, mut full] = [(); 2].map(|()| Engine::new(&genesis()));
-    lean.set_crew(crew);
+    let rules = if seed % 7 == 6 { Rules::V4 } else { Rules::NEWEST };
+    let [mut lean, mut full] = [(); 2].map(|()| Engine::under(rules, &genesis()));
+    let mut taken = 0;
+    lean.set_crew(crew());
     for block in 0..blocks {
         let Input { mut commits, epoch, seal } = rough.block();
         commits.extend((block > 0).then(|| (rough.traffic.now, flurry(&mut rough.traffic))));
@@ -98,21 +103,32 @@ fn compare(seed: u64, crew: Crew, blocks: usize) -> u64 {
                 |it: &Routed| Some((it.gateway, it.entry.key, full.run_in_full(it, &Default::default())?));
             assert_same(told, batch.iter().filter_map(run));
             assert_same(lean.take_refusals(), full.take_refusals());
+            assert_same(lean.take_duplicates(), full.take_duplicates());
         }
         let end = Input { commits: Vec::new(), epoch, seal };
         let [block, fulls] = [&mut lean, &mut full].map(|engine| play(engine, &end));
         assert_same(records(&block), records(&fulls));
         assert_eq!(block.header, fulls.header);
+        if rough.traffic.one_in(30) {
+            taken += lean.lean_total();
+            lean = restored(&lean.snapshot());
+            lean.set_crew(crew());
+        }
+        if lean.rules() == Rules::V4 && rough.traffic.one_in(60) {
+            [&mut lean, &mut full].into_iter().for_each(|engine| engine.adopt(Rules::NEWEST));
+        }
     }
-    lean.lean_total()
+    taken + lean.lean_total()
 }
 
 #[test]
 fn the_lean_path_makes_the_same_blocks_and_notices_as_the_full_rules() {
     let taken = std::cell::Cell::new(0);
     for_each_seed(300, |seed| {
-        let crew = if seed % 2 == 0 { Crew::default() } else { Crew::of(Arc::new(Threads(0))) };
-        taken.set(taken.get() + compare(seed, crew.with_grain([1, 2, 3, 4, 8][seed as usize % 5]), BLOCKS));
+        let crew = || if seed % 2 == 0 { Crew::default() } else { Crew::of(Arc::new(Threads(0))) };
+        taken.set(
+            taken.get() + compare(seed, || crew().with_grain([1, 2, 3, 4, 8][seed as usize % 5]), BLOCKS),
+        );
     });
     assert!(taken.get() > 100_000, "only {} entries went the lean way", taken.get());
 }
@@ -120,7 +136,7 @@ fn the_lean_path_makes_the_same_blocks_and_notices_as_the_full_rules() {
 #[test]
 fn so_it_does_on_several_threads() {
     for_each_seed(4, |seed| {
-        let crew = Crew::of(Arc::new(Threads(1 + seed as usize % Crew::MOST_HELPERS)));
-        assert!(compare(seed, crew.with_grain(2), BLOCKS / 4) > 0);
+        let crew = || Crew::of(Arc::new(Threads(1 + seed as usize % Crew::MOST_HELPERS)));
+        assert!(compare(seed, || crew().with_grain(2), BLOCKS / 4) > 0);
     });
 }

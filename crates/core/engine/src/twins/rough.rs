@@ -4,10 +4,11 @@ use rand::prelude::*;
 use tidewater_types::action::Operation;
 use tidewater_types::admin::Admin;
 use tidewater_types::batch::Routed;
-use tidewater_types::orders::{Placement, Predecessor};
+use tidewater_types::orders::{Expiring, Placement, Predecessor};
 use tidewater_types::risk::Control;
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
+use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
 use crate::generate::{Traffic, add_attempts};
@@ -113,7 +114,7 @@ impl Rough {
         let operate = |operation: Operation| vec![(SenderId::OPERATOR, Action::Operate(operation.into()))];
         // Timers that are due together.
         let soon = (now / 100 + 1 + u64::from(self.below(2))) * 100;
-        let actions: Vec<(SenderId, Action)> = match self.below(40) {
+        let actions: Vec<(SenderId, Action)> = match self.below(48) {
             0..14 => {
                 let quote = |_| {
                     let market =
@@ -149,6 +150,36 @@ impl Rough {
             32..36 => operate(Operation::Deposit { account, amount: Money(1 << (12 + self.below(10))) }),
             36 => operate(Operation::Admin(Admin::Freeze { account, frozen: self.traffic.one_in(5) })),
             37 if self.traffic.one_in(10) => vec![(owner, Action::RetireKey { agent: SenderId(9) })],
+            40..46 => {
+                let quote = |_| {
+                    let side = if self.traffic.one_in(4) { order.side.opposite() } else { order.side };
+                    let order = Order { market: order.market, ..post_only(account, side, 2, order.price.0) };
+                    let (placement, label) =
+                        (Placement { order, after: None, deadline: None }, "a".parse().ok());
+                    (
+                        trader,
+                        Expiring {
+                            placement,
+                            label: label.filter(|_| self.traffic.one_in(4)),
+                            expires: soon,
+                        }
+                        .into(),
+                    )
+                };
+                (0..2 + count).map(quote).collect()
+            }
+            46.. => {
+                let stop = |_| {
+                    let (side, reduce_only) = (order.side.opposite(), self.traffic.one_in(2));
+                    let time_in_force = TimeInForce::GoodTillCancelled;
+                    let exit = Order { side, reduce_only, time_in_force, size: Size(2), ..order };
+                    let entry = (reduce_only && self.traffic.one_in(2)).then_some(like.key);
+                    let trigger = Trigger { entry, ..Trigger::stop(order.price) };
+                    let expires = self.traffic.one_in(2).then_some(soon);
+                    (like.sender, Stop { expires, ..Stop::new(exit, trigger) }.into())
+                };
+                (0..count).map(stop).collect()
+            }
             _ => {
                 let recent = self.traffic.made.iter().rev().take(8);
                 recent.map(|entry| (entry.sender, Action::Cancel { order: entry.key })).collect()

@@ -68,3 +68,30 @@ fn an_open_order_shows_its_expiry() {
     let Some(Answer::FullOpenOrders { orders, .. }) = answer else { panic!("{answer:?}") };
     assert_eq!(Vec::from_iter(orders.iter().map(|it| it.expires)), [Some(expires), None]);
 }
+
+/// A bid meets expired asks that the seal had no time for, and a key that has run comes again as a cancel of one of them.
+#[test]
+fn the_lean_path_and_the_full_rules_agree_while_expired_orders_wait() {
+    for is_bid in [true, false] {
+        let [lean, full] = [1, 64].map(|grain| {
+            let mut venue = Venue::new();
+            let [ann, bob] = [(); 2].map(|()| venue.open(10_000_000 * DOLLAR));
+            venue.seal();
+            let order = post_only(ann.1, Sell, 1, 10_010);
+            let (placement, expires) = (Placement { order, after: None, deadline: None }, venue.now);
+            let ask = Action::from(Expiring { placement, label: None, expires });
+            let asks = Vec::from_iter((0..EXPIRED_PER_BLOCK + 9).map(|_| venue.send(ann.0, ask.clone())));
+            venue.wait(10);
+            venue.seal();
+            venue.engine.set_crew(tidewater_engine::Crew::default().with_grain(grain));
+            if is_bid {
+                venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 1, 10_010)));
+            } else {
+                let action = Action::Cancel { order: asks[asks.len() - 1] };
+                venue.commit(Entry { sender: ann.0, key: asks[0], action });
+            }
+            venue.seal()
+        });
+        assert_eq!(lean, full);
+    }
+}

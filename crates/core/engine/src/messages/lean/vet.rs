@@ -22,7 +22,7 @@ pub struct Vetted {
     pub hash: u32,
     /// Of the name of the order that it cancels or replaces.
     pub old_hash: u32,
-    /// Its sender may send, and its key is in time.
+    /// Its sender may send, its key is in time, and nothing is overdue.
     pub is_ordinary: bool,
     pub is_post_only: bool,
     /// Of a cancel or a replace: its sender has accounts.
@@ -102,7 +102,7 @@ impl Vetter<'_> {
         let piece = &mut piece[..read];
         let naming = &Places::of(piece, |entry| entry.plain.kind != PlainKind::Place);
         let placing = &Places::of(piece, |entry| entry.plain.kind != PlainKind::Cancel);
-        let is_quiet = !self.loader.access.any_overdue();
+        let is_quiet = !self.loader.books.any_overdue(self.loader.access);
         for entry in &mut *piece {
             entry.hash = hash_of(order_id(entry.plain.sender(), entry.plain.key()));
             self.loader.accounts.prefetch_owns_any(entry.plain.sender());
