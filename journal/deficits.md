@@ -183,7 +183,8 @@ unsettled for that second, and that waiting accounts use turns of liquidation. O
 - **A deficit that comes back** goes last to accounts that it has emptied. If it can reach no others, the whole position
   closes at the settled value.
 - **The venue charges nothing.** If funding has left the settled value between two ticks, a fill there has the one nearer
-  the mark. The rest shows as a fee for the winner and a rebate for the loser.
+  the mark. The rest shows as a fee for the winner and a rebate for the loser. A fill
+  [pays for a millionth](bugs/money/fills-rounded-up-for-nothing.md) by which it rounds positions up.
 - **An owner's other accounts** take their full share of a deficit, lot for lot.
 - **If over 262,144 positions are at risk**, every market that has moved stays unsettled until liquidation has caught up.
 

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from copy import deepcopy
 
 from audit.client.wire import Value
 from audit.history import History
@@ -150,6 +151,21 @@ class SettledValues:
         if grown > 0:
             self._values = set()
 
+    def before_rounding(self, fill: Value) -> Iterator[Value]:
+        """The fill less a unit of fee, if that side gains it by rounding up at such a value."""
+        lots = fill.size if fill.taker_side.kind == "Buy" else -fill.size
+        for value in self._values if fill.maker.fee + fill.taker.fee == 1 else ():
+            gains = {}
+            for side, party, bought in (("taker", fill.taker, lots), ("maker", fill.maker, -lots)):
+                held = self._lots[party.account]
+                before, after = (-(-it * value // 10**9) for it in (held, held + bought))
+                gains[side] = after - before - bought * fill.price * self._tick // 10**9 - party.fee
+            for side, gain in gains.items():
+                if gain >= 0 and sum(gains.values()) == 0:
+                    planned = deepcopy(fill)
+                    getattr(planned, side).fee -= 1
+                    yield planned
+
     def explain(self, fill: Value) -> bool:
         """Whether the loser gives back under a tick a lot, or gets what such a value leaves."""
         each, odd = divmod(fill.taker.fee, fill.size)
@@ -185,9 +201,12 @@ def fees(history: History) -> Iterator[str]:
                 settled[record.market].fund(record.price, record.rate_ppb)
             elif record.kind == "Fill":
                 fill, values = record.value, settled[record.value.market]
-                if not (_deleverages(block.records[place + 1 :][:1]) and values.explain(fill)):
-                    wrong = _wrong_fees(fill, specs[fill.market], block.header.time < old_until_ms)
-                    yield from (f"in block {height}, {how}" for how in wrong)
+                is_forced, wrongs = _deleverages(block.records[place + 1 :][:1]), []
+                for it in (fill, *values.before_rounding(fill)):
+                    wrong = _wrong_fees(it, specs[fill.market], block.header.time < old_until_ms)
+                    wrongs.append([] if is_forced and values.explain(it) else list(wrong))
+                if all(wrongs):
+                    yield from (f"in block {height}, {how}" for how in wrongs[0])
                 values.trade(fill)
 
 

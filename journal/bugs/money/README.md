@@ -59,6 +59,7 @@
 | Resuming a market while its price was pending forgave a pledge | [resume-forgives-a-pledge](resume-forgives-a-pledge.md) |
 | Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](ring-is-never-pledged.md) |
 | A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](ring-repays-the-owner-first.md) |
+| Rounding took a few millionths beyond a spent cover | [fills-rounded-up-for-nothing](fills-rounded-up-for-nothing.md) |
 | The fund paid a millionth in a market that had no cover | [rounding-became-cover](rounding-became-cover.md) |
 | One wrong price during a jump liquidated a sound hedge | [slip-in-a-jump-liquidates](slip-in-a-jump-liquidates.md) |
 | A slip of 0.3 s took 44% of a maker's deposit, in a market with no positions | [slip-in-a-market-with-no-positions](slip-in-a-market-with-no-positions.md) |

@@ -21,3 +21,4 @@
 | `bench` counted blocks from a height that it had seen before a cold start | [late-counted-from-before-a-cold-start](late-counted-from-before-a-cold-start.md) |
 | The tests of a change of workers and of a live upgrade failed a right venue | [tests-of-changes-raced](tests-of-changes-raced.md) |
 | The audit let most liquidations pass over a stop | [audit-passed-over-stops](audit-passed-over-stops.md) |
+| The search for money took three deals for one | [watcher-joined-three-deals](watcher-joined-three-deals.md) |

@@ -20,6 +20,7 @@ mod maker;
 mod margin;
 mod margin_cache;
 mod pool;
+mod rounding;
 mod settings;
 mod stale;
 mod treasury;
@@ -403,13 +404,13 @@ impl Accounts {
     }
 
     /// Books one side of a fill, and returns the profit realised, and for an isolated position the margin moved to it. The
-    /// position must owe no funding.
+    /// position must owe no funding. The `rounding` is a part of the `fee`.
     fn trade(
         &mut self,
         markets: &Markets,
         slot: Slot,
         (side, lots, price): (Side, u32, Price),
-        fee: i128,
+        (fee, rounding): (i128, i128),
         kind: FillKind,
     ) -> (i128, Option<i128>) {
         let before = self.positions[slot];
@@ -431,6 +432,10 @@ impl Accounts {
         let own = match kind {
             // It goes by what its fills do to the pool, and gives back what is left once it is done.
             FillKind::Liquidation => net,
+            // The cross pool was checked without that part of the fee, and the margin that it brings can bear it.
+            _ if u64::from(lots) > closable(before.lots, side) => {
+                held.margin_after(market, &after, price, profit, fee - rounding) - held.margin - rounding
+            }
             _ => held.margin_after(market, &after, price, profit, fee) - held.margin,
         };
         self.credit_isolated(markets, account, market.id, net, own);

@@ -155,10 +155,10 @@ impl Trading<'_> {
         self.books.plan.steps = steps;
     }
 
-    /// Books a fill between two positions. `kind` is the taker's.
+    /// Books a fill between two positions. `kind` is the taker's, and so is the fee that it returns.
     #[inline]
-    pub fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot, kind: FillKind) {
-        Ledger { accounts: self.accounts, markets: self.markets, block: self.block }
+    pub fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot, kind: FillKind) -> Money {
+        let fee = Ledger { accounts: self.accounts, markets: self.markets, block: self.block }
             .settle(fill, maker, taker, kind);
         self.books.reduce_only.note_trade(fill.maker.account, fill.market, fill.taker_side.opposite());
         self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
@@ -166,6 +166,7 @@ impl Trading<'_> {
             self.books.stops.note_fill(fill.maker, fill.market, fill.taker_side.opposite(), fill.size);
             self.books.stops.note_fill(fill.taker, fill.market, fill.taker_side, fill.size);
         }
+        fee
     }
 
     /// Call when an incoming order, or the liquidation of a position, has done all its trades.
@@ -209,7 +210,6 @@ impl Trading<'_> {
         );
         let [maker_fee, taker_fee] = [rates.maker_fee_ppm, rates.taker_fee_ppm]
             .map(|ppm| Money(market.fee(order.price, size.0.into(), ppm)));
-        self.block.traded().add(taker.market, order.price, size, taker_fee);
         let fill = Fill {
             market: taker.market,
             price: order.price,
@@ -218,7 +218,8 @@ impl Trading<'_> {
             maker: Party { account: order.account, order: Some(order.name()), fee: maker_fee },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
-        self.settle(fill, order.position(), taker.position, kind);
+        let paid = self.settle(fill, order.position(), taker.position, kind);
+        self.block.traded().add(taker.market, order.price, size, paid);
         // A client that does not follow `Reduced` records would take the order to rest on.
         if ends_early {
             Resting { remaining: Size(0), ..order }.record_removal(self.block, Removal::ReduceOnly);

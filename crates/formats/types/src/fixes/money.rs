@@ -16,6 +16,8 @@ fixes! {
     DelistedNeedsNoMargin,
     /// Deleveraging gives back what its price's tick takes beyond the deficit.
     ExactRelief,
+    /// A fill pays for the unit by which it rounds positions up at the settled value.
+    FillsPayTheirRounding,
     /// A grant's limits bound the margin that its agent moves.
     GrantBoundsMargin,
     /// An isolated position enters no tier whose margin a cut in leverage keeps its fills from bringing.

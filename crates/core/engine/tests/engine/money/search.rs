@@ -26,7 +26,7 @@ use tidewater_types::*;
 use self::marks::Truth;
 use super::invariants::{TICK_VALUE, Verdict, Watch, ensure};
 use crate::desk::{Trader, changes};
-use crate::seeds::seeds;
+use crate::seeds::{on_threads, seeds};
 use crate::venue::{DOLLAR, Venue, assert_conserved, fills, order, restored};
 
 const FEW: RangeInclusive<u16> = 5..=5;
@@ -34,7 +34,6 @@ const MANY: RangeInclusive<u16> = 12..=32;
 const STAKE: i128 = 10_000 * DOLLAR;
 const SAVINGS: i128 = 100_000_000 * DOLLAR;
 const HOUR_MS: u64 = 3_600_000;
-const THREADS: u64 = 4;
 
 struct Search {
     seed: u64,
@@ -467,15 +466,7 @@ fn search_among(
     seeds: Range<u64>,
     run: &(impl Fn(&mut Search) -> Verdict + Sync),
 ) -> BTreeMap<&'static str, (usize, u64)> {
-    let Range { start, end } = seeds;
-    let share = |first| {
-        let finding = |seed| run(&mut Search::new(markets, seed)).err().map(|finding| (seed, finding));
-        (start + first..end).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
-    };
-    let all: BTreeMap<_, _> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..THREADS).map(|first| scope.spawn(move || share(first))).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    });
+    let all = on_threads(seeds, |seed| run(&mut Search::new(markets, seed)).err().map(|it| (seed, it)));
     let mut found = BTreeMap::new();
     all.into_iter().for_each(|(seed, finding)| found.entry(finding).or_insert((0, seed)).0 += 1);
     found
@@ -547,10 +538,9 @@ fn no_money_leaves_from_behind_a_stale_position() {
     assert_nothing_found(FEW, 4, Search::run_beside_a_stale_market);
 }
 
-/// Its market's cover is spent to the last unit, and the rounding of forced fills at the settled value then costs the venue one more.
+/// Its market's cover is spent to the last unit. Forced fills split its positions, and others then close them at the settled value.
 #[test]
-#[should_panic(expected = "up to ten millionths")]
-fn known_issue_rounding_takes_no_millionth_beyond_a_spent_cover() {
+fn rounding_takes_no_millionth_beyond_a_spent_cover() {
     assert_eq!(Search::new(&FEW, 300_213).run_beside_a_stale_market(), Ok(()));
 }
 

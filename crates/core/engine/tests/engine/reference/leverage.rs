@@ -281,8 +281,15 @@ impl Exchange {
         Earlier { size, balance: self.account(holder).balance, equity: self.equity(holder), leverage }
     }
 
-    /// Gives a position that has just traded its tier, and moves its margin unless it is being liquidated.
-    pub fn follow_fill(&mut self, fill: &Fill, party: Party, was: Earlier, is_liquidated: bool) {
+    /// Gives a position that has just traded its tier, and moves its margin unless it is being liquidated. The cross pool pays no
+    /// more than the `planned` fee.
+    pub fn follow_fill(
+        &mut self,
+        fill: &Fill,
+        (party, planned): (Party, Money),
+        was: Earlier,
+        is_liquidated: bool,
+    ) {
         let (market, holder) = (fill.market, self.holder(party.account, fill.market));
         let (size, held) = (self.size(holder, market), self.tier(holder, market));
         let kept = if size * was.size > 0 { size.abs().min(was.size.abs()) } else { 0 };
@@ -295,7 +302,7 @@ impl Exchange {
             0
         } else if opened > 0 {
             let cost =
-                size.signum() * opened * (i128::from(fill.price.0) - terms.mark) * terms.tick() + party.fee.0;
+                size.signum() * opened * (i128::from(fill.price.0) - terms.mark) * terms.tick() + planned.0;
             let more = size.abs() * terms.initial_at(self.leverage(holder, market, size))
                 - kept * terms.initial_at(was.leverage);
             let stays = if kept > 0 { was.balance } else { 0 };

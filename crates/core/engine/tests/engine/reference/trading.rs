@@ -7,7 +7,7 @@ use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::*;
 
-use super::risk::ceil;
+use super::risk::{BILLION, ceil};
 use super::{CancelAll, Exchange, Open, ensure};
 
 pub fn direction(side: Side) -> i128 {
@@ -308,8 +308,27 @@ impl Exchange {
         self.note_removal(&open, cause);
     }
 
+    /// What the maker and the taker would gain by a fill at the settled value, before their fees. Each position is rounded up.
+    fn settled_gains(&self, fill: &Fill) -> [i128; 2] {
+        let terms = self.market(fill.market);
+        let worth = |size: i128| ceil(size * (terms.lot() * BILLION - terms.doubted_move()), BILLION);
+        let taken = direction(fill.taker_side) * i128::from(fill.size.0);
+        [(fill.maker, -taken), (fill.taker, taken)].map(|(party, bought)| {
+            let size = self.size(self.holder(party.account, fill.market), fill.market);
+            worth(size + bought) - worth(size) - bought * i128::from(fill.price.0) * terms.tick()
+        })
+    }
+
     /// `kinds` are the maker's and the taker's.
-    pub fn fill(&mut self, fill: Fill, kinds: [FillKind; 2]) {
+    pub fn fill(&mut self, mut fill: Fill, kinds: [FillKind; 2]) {
+        let (planned, [made, taken]) = (fill, self.settled_gains(&fill));
+        let fees = fill.maker.fee.0 + fill.taker.fee.0;
+        if made + taken > fees {
+            if made > fill.maker.fee.0 { &mut fill.maker } else { &mut fill.taker }.fee.0 += 1;
+        }
+        if fill.maker.order.is_some() {
+            self.market_mut(fill.market).cover += (fees - (made + taken).max(0)).max(0);
+        }
         if kinds[1] == FillKind::Liquidation {
             let mark =
                 block::Mark { market: fill.market, price: Price(self.market(fill.market).mark as u32) };
@@ -336,11 +355,11 @@ impl Exchange {
             }
             let cause = Cause::Fill { market: fill.market, kind, profit: Money(profit) };
             self.credit(holder, profit - party.fee.0, cause);
-            self.market_mut(fill.market).cover += fill.maker.order.map_or(0, |_| party.fee.0);
             self.fees += party.fee.0;
         }
-        followed
-            .into_iter()
-            .for_each(|(party, was, is_liquidated)| self.follow_fill(&fill, party, was, is_liquidated));
+        for ((party, was, is_liquidated), planned) in followed.into_iter().zip([planned.maker, planned.taker])
+        {
+            self.follow_fill(&fill, (party, planned.fee), was, is_liquidated);
+        }
     }
 }

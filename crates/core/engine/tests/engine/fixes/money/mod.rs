@@ -5,6 +5,7 @@ mod crowds_close_at_once;
 mod debt_binds_pending_gain;
 mod delisted_needs_no_margin;
 mod exact_relief;
+mod fills_pay_their_rounding;
 mod grant_bounds_margin;
 mod growth_in_notice;
 mod guard_every_market;

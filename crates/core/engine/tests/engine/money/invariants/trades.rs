@@ -15,8 +15,14 @@ use super::{Verdict, Watch, ensure, exact, lots_in, value};
 
 type Lots = BTreeMap<(AccountId, MarketId), i128>;
 
-/// A run of deleveraging fills of one position: the last, and what everybody held before the first.
-struct Deal(Fill, Lots);
+/// A run of deleveraging fills of one position.
+struct Deal {
+    last: Fill,
+    /// What everybody held before the first.
+    before: Lots,
+    /// It closes at the mark what was left once the deficit was made up.
+    is_rest: bool,
+}
 
 impl Watch {
     /// Returns the markets in which a trade has let a winner out.
@@ -76,14 +82,17 @@ impl Watch {
                     && engine.rules() == seal::Rules::V4
                     || owner(engine, self.pools.real(fill.maker.account))
                         != owner(engine, self.pools.real(fill.taker.account)));
-            let goes_on = |it: &mut Deal| {
-                is_dealt && (it.0.market, it.0.taker.account) == (fill.market, fill.taker.account)
-            };
-            if let Some(deal) = deal.take_if(|it| !goes_on(it)) {
+            let is_free = |it: &Fill| it.price == self.mark(it.market) && it.taker.fee.0 == 0;
+            let last = deal
+                .as_ref()
+                .map(|it| it.last)
+                .filter(|it| is_dealt && (it.market, it.taker.account) == (fill.market, fill.taker.account));
+            let is_rest = last.is_some_and(|it| !is_free(&it) && is_free(fill));
+            if let Some(deal) = deal.take_if(|_| last.is_none() || is_rest) {
                 self.check_deal(deal, &lots)?;
             }
             if is_dealt {
-                deal.get_or_insert_with(|| Deal(*fill, lots.clone()));
+                deal.get_or_insert_with(|| Deal { last: *fill, before: lots.clone(), is_rest }).last = *fill;
             }
             let bought = i128::from(fill.taker_side.sign()) * i128::from(fill.size.0);
             for ((party, bought), (account, gain)) in
@@ -140,7 +149,9 @@ impl Watch {
     }
 
     /// Only those who have been bankrupt themselves may be passed over. The last lot is dealt apart, so a share may be two out.
-    fn check_deal(&self, Deal(fill, before): Deal, after: &Lots) -> Verdict {
+    /// The rest is one deal.
+    fn check_deal(&self, Deal { last: fill, before, is_rest }: Deal, after: &Lots) -> Verdict {
+        let out = if is_rest { 1 } else { 2 };
         let (market, side) = (fill.market, i128::from(fill.taker_side.sign()));
         let holders = self.accounts().filter(|it| !self.were_bankrupt.contains(it));
         let sizes = holders.map(|it| [&before, after].map(|lots| side * lots[&(it, market)]));
@@ -149,7 +160,7 @@ impl Watch {
             shares.iter().flat_map(|it| shares.iter().map(move |other| (it, other)))
         {
             ensure(
-                (closed - 2) * other_held <= (other_closed + 2) * held,
+                (closed - out) * other_held <= (other_closed + out) * held,
                 "winners do not share in proportion",
             )?;
         }

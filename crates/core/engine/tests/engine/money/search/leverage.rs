@@ -144,6 +144,12 @@ fn no_sound_account_is_liquidated() {
     assert_nothing_found(FEW, 4, Search::run_to_maintenance);
 }
 
+/// One winner's share is rounded up in all three: the deficit's lots, its last lot, and the rest.
+#[test]
+fn each_deal_of_one_position_is_in_proportion() {
+    assert_eq!(Search::new(&FEW, 1_011_008).run_to_maintenance(), Ok(()));
+}
+
 #[test]
 fn margin_that_moves_the_wrong_way_is_found() {
     let found = search(&FEW, 100, &|search: &mut Search| {
