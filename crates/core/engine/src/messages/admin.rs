@@ -156,7 +156,9 @@ impl Engine {
         if self.markets.is_oracle(oracle) {
             self.markets.remove_oracle(oracle)?;
         }
-        self.access.end_oracles_key(oracle)
+        self.access.end_oracles_key(oracle)?;
+        self.trading().sweep_all(Scope::of_sender(oracle), Removal::Revoked);
+        Ok(())
     }
 
     pub(crate) fn reference(&self, text: &str) -> Reference {

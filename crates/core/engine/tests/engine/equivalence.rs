@@ -1,7 +1,6 @@
 //! The engine against the reference model, and against a twin that is restored from snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use rand::prelude::*;
 use tidewater_engine::{Crew, Engine};
@@ -11,11 +10,10 @@ use tidewater_types::*;
 
 use crate::generate::{Traffic, add_attempts};
 use crate::reference::Reference;
-use crate::seeds::seeds;
+use crate::seeds::{on_threads, seeds};
 use crate::venue::{assert_conserved, audit, genesis, restored};
 
 const BLOCKS: usize = 120;
-const THREADS: u64 = 4;
 
 struct Trial {
     seed: u64,
@@ -243,16 +241,15 @@ fn a_take_that_waits_as_its_oracle_is_removed_has_the_models_records() {
     run(300_625);
 }
 
+#[test]
+fn a_stop_whose_oracle_is_removed_has_the_models_records() {
+    run(1_008_960);
+}
+
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {
-    let Range { start, end } = seeds("ENGINE_SEEDS", 460, 1);
-    let seen: BTreeSet<String> = std::thread::scope(|scope| {
-        let share =
-            move |first| BTreeSet::from_iter((start + first..end).step_by(THREADS as usize).flat_map(run));
-        let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    });
+    let seen = on_threads(seeds("ENGINE_SEEDS", 460, 1), run);
     let wanted = "Placed Cancelled Swept Registered Opened Listed Done Duplicate Expired Fill Level Funding \
         Liquidated Penalty Insurance Deleveraged NotAuthorised UnknownAccount UnknownMarket UnknownSender \
         OrderGone CancelledFirst WouldTake CannotFill WouldNotReduce Margin PriceBand TooSmall Halted \

@@ -95,6 +95,7 @@ impl Exchange {
                 ensure(self.oracles.keys().any(|&other| other != oracle), OutOfRange)?;
                 self.oracles.remove(&oracle);
                 self.operators.removed_oracles.push(oracle);
+                self.sweep(block::Removal::Revoked, |it| it.name.sender == oracle);
                 Effect::Done
             }
             other => self.operate(other, key, concerned)?,

@@ -21,3 +21,16 @@ fn a_removed_oracle_can_neither_log_in_nor_act() {
         assert_eq!(venue.run(oracle, Action::Prices(vec![(MarketId(0), Price(10_000))])), Effect::Done);
     }
 }
+
+#[test]
+fn the_orders_that_it_placed_as_an_agent_end_with_it() {
+    let mut venue = Venue::new();
+    let ((owner, account), agent) = (venue.open(1_000 * DOLLAR), venue.add_oracle());
+    venue.seal();
+    venue.run(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
+    venue.run(agent, Action::Place(post_only(account, Side::Buy, 1, 9_900)));
+    assert_eq!(venue.engine.resting_orders(), 1);
+    venue.operate(Operation::Admin(Admin::RemoveOracle(later::Delimited(agent))));
+    venue.seal();
+    assert_eq!(venue.engine.resting_orders(), 0);
+}
