@@ -12,7 +12,7 @@ follows 0.1 below. The first price at which the long is not sound, 98.8, comes a
 1.6 s. So it must be sold before 1.6 s.
 
 Now let 98.8 and 98.4 be wrong, with a maker that quotes by the same source, and let 99.2 return at 1.6 s. The prices were wrong for 0.8 s,
-so it must not be sold. Until 1.6 s the engine has had the same messages in both cases.
+so it must not be sold. Until 1.6 s the engine has had the same messages in both cases. `money::prices` plays both.
 
 An independent reading agreed, on one premise: nobody else pays for a sale below the bankruptcy price. At 1.8 s the fall has stood for a
 second, and a sale to the bid of 97.9 lacks only 500. If the winner paid that in cash, it would keep its position. That was refused, since a
@@ -67,4 +67,5 @@ at no risk, since it buys below the true price.
 ## Untried
 
 A pending price acts only with the next price that comes after its second. It could act by the clock, at 1.0 s. That would gain up to one gap
-between prices. It would keep the promise, though a single price that stands for a second would then move the mark.
+between prices. It would keep the promise, though a single price that stands for a second would then move the mark. It would not save
+the long above, whose fall has stood for a second only at 1.8 s.

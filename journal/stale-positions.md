@@ -33,3 +33,6 @@ messages whether the bid is a stranger's or a friend's. So whatever one may lose
 **A short is covered up to ten times its mark.** Its loss has no bound, and an account that may open any position can lose all that is not held
 back. So to cover every price, one stale lot would have to take its holder out of all markets, and the books would empty when one source fails. A
 rise beyond that is a [jump beyond margin](deficits.md#what-is-left), like any other.
+
+`money::stale` has a test of each bound that is expected to fail. By the first, a loser that closes 300 lots costs the winner 750. By the second,
+a short whose deposit would have paid for a rise to twenty times its mark first loses 22,500 to a friend.

@@ -16,6 +16,7 @@ mod prices;
 mod rings;
 mod search;
 mod sharing;
+mod stale;
 mod top_ups;
 
 use tidewater_types::Side::{Buy, Sell};

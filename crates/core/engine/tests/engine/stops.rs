@@ -402,7 +402,28 @@ fn a_market_stop_that_fired_under_rules_4_is_finished_under_rules_5() {
     script.assert_lots("ann", 0);
 }
 
-/// Rules 4 keep nothing that tells it from a plain reduce-only order.
+/// In one past `a` was a stop, which a switch must spare. In the other it was a plain order, which a switch must remove.
+#[test]
+fn rules_4_keep_nothing_that_tells_a_stop_at_rest_from_a_plain_order() {
+    let sell = "ann sell 5 at 98.5 reduce-only";
+    let pasts = [
+        format!("a: {sell} stop 99; delay b: {sell}; seal; wait 1s; oracle 98.9; seal; wait 1s; deliver"),
+        format!("delay a: {sell}; b: {sell} stop 98.8; seal; wait 1s; deliver; oracle 98.9; seal; wait 1s"),
+    ];
+    let [one, other] = pasts.map(|past| {
+        let mut script = Script::after("");
+        script.venue = Venue::under(seal::Rules::V4);
+        script.play("open ann 1000; open bob 9000; bob sell 10 at 100; ann buy 10 at 100; seal");
+        script.play(&past);
+        script.play("oracle 98.7; seal; c: ann cancel b; seal");
+        script.assert_printed("c: cancelled 5");
+        script.play(&"wait 10s; oracle 99.1; seal;".repeat(30));
+        assert_eq!(script.venue.engine.resting_orders(), 1);
+        script.venue.engine.header().state
+    });
+    assert_eq!(one, other);
+}
+
 #[test]
 #[should_panic(expected = "known issue: the switch removes it")]
 fn known_issue_a_stop_that_came_to_rest_under_rules_4_outlives_a_switch() {

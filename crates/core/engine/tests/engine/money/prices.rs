@@ -147,18 +147,21 @@ fn every_mark_is_near_one_that_was_firm_within_the_last_second() {
 
 /// Whether a long at a leverage of 50 is sold to a deep bid, which follows a slide of so many cents a second from 0.1 below.
 fn is_sold_in_a_slide(rules: Rules, cents_per_s: u64, gap_ms: u64) -> bool {
+    let slide = (1..).map(|step| 10_000 - (step * gap_ms * cents_per_s / 1_000) as u32);
+    lots_sold(rules, gap_ms, slide.take_while(|&it| it > 9_000)) == 10_000
+}
+
+fn lots_sold(rules: Rules, gap_ms: u64, prices: impl IntoIterator<Item = u32>) -> i64 {
     let mut venue = Venue::under(rules);
     venue.operate(terms(A, Terms { max_leverage: Some(50), ..Terms::default() }));
     let [ann, winner, maker] = [21_000 * DOLLAR, RICH, RICH].map(|deposit| venue.open(deposit));
     venue.trade(A, ann, winner, 10_000);
-    for cents in
-        (1..).map(|step| 10_000 - (step * gap_ms * cents_per_s / 1_000) as u32).take_while(|&it| it > 9_000)
-    {
+    for cents in prices {
         venue.send(maker.0, Action::CancelAll { account: None, market: None, agent: None });
         venue.send(maker.0, Action::Place(post_only(maker.1, Side::Buy, 10_000, cents - 10)));
         price(&mut venue, gap_ms, cents);
     }
-    venue.lots(maker, A) == 10_000
+    venue.lots(maker, A)
 }
 
 /// The figures of `journal/slip-or-slide.md`.
@@ -169,6 +172,13 @@ fn liquidation_keeps_up_with_a_slide_of_0_4_percent_a_second() {
             .map(|gap_ms| (1..).take_while(|&it| is_sold_in_a_slide(rules, 5 * it, gap_ms)).count() * 5)
     };
     assert_eq!([Rules::V4, Rules::NEWEST].map(fastest), [[80, 60, 45]; 2]);
+}
+
+/// It is the slide below, for as long as that has a bid that the long can afford. No rule can pass both.
+#[test]
+fn a_slip_that_begins_like_that_slide_sells_nothing() {
+    let prices = [9_960, 9_920, 9_880, 9_840].into_iter().chain([9_920; 10]);
+    assert_eq!(lots_sold(Rules::NEWEST, 400, prices), 0);
 }
 
 #[test]
