@@ -27,6 +27,4 @@ trips, whichever is more. That changes it only on `global`, and the contract's g
 
 **Still open.** A large state takes over 1 s to load and replay. The audit's `cold_start` holds the whole start to 1 s, and its `stalled` leaves cold starts out.
 
-**Tests.** `the_longest_gap_depends_on_the_topology_and_on_what_failed`, of the checker. In the simulator's `cold_start.rs`,
-`a_cold_start_by_all_seven_stalls_nothing`, `a_cold_start_by_six_stalls_nothing_once_four_have_caught_up`, and
-`a_cold_start_between_continents_takes_ten_round_trips_at_most_and_keeps_every_promise`.
+The checker has since [lost this allowance too](../testing/stalled-excused-a-cold-start.md), and that entry has the tests.

@@ -22,3 +22,4 @@
 | The tests of a change of workers and of a live upgrade failed a right venue | [tests-of-changes-raced](tests-of-changes-raced.md) |
 | The audit let most liquidations pass over a stop | [audit-passed-over-stops](audit-passed-over-stops.md) |
 | The search for money took three deals for one | [watcher-joined-three-deals](watcher-joined-three-deals.md) |
+| `stalled` gave a cold start time that the contract does not | [stalled-excused-a-cold-start](stalled-excused-a-cold-start.md) |

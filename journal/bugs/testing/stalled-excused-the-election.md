@@ -15,5 +15,4 @@ fixes the topology. The same runs must keep every promise when only the limit on
 still bound only by the 1 s. On `global` a cold start needs five or six round trips of 220 ms: links, suspicions, promises, the anchor that readmits
 the replicas, and the first seal. That is within the contract, and over 1 s, so the manual [allows ten](../ordering/restart-had-750-ms-more.md).
 
-**Tests.** `four_that_have_caught_up_are_a_quorum_though_they_have_no_leader`, which came with the rule and so was not seen to fail, and
-`a_cold_start_between_continents_takes_ten_round_trips_at_most_and_keeps_every_promise`.
+That limit has since [been closed](stalled-excused-a-cold-start.md), and that entry has the tests.

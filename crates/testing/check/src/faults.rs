@@ -74,18 +74,6 @@ impl<'a> Faults<'a> {
         self.faults.iter().any(|fault| !fault.workers.is_empty() && overlap(&lasts(fault), span))
     }
 
-    /// When replicas were catching up, if it was a restart of primaries that brought the quorum back at `at_us`.
-    pub fn catching_up_us(&self, at_us: Micros) -> Option<Range<Micros>> {
-        let is_the_end =
-            |fault: &&Fault| fault.killed && !fault.primaries.is_empty() && fault.end_us == Some(at_us);
-        let is_back = self.no_quorum.iter().any(|outage| outage.end == at_us);
-        self.faults
-            .iter()
-            .filter(is_the_end)
-            .find_map(|fault| fault.catching_up_us.clone())
-            .filter(|_| is_back)
-    }
-
     pub fn no_quorum(&self) -> &[Range<Micros>] {
         &self.no_quorum
     }

@@ -9,12 +9,7 @@ use tidewater_types::{Height, Micros, NodeId};
 
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
-use crate::run::{LONGEST_GAP_US, Run, SECOND_US};
-
-/// The longest that a start may take, whatever its replicas say of themselves.
-const WHOLE_START_US: Micros = SECOND_US;
-/// Or so many of the longest round trips, if that is more.
-const WHOLE_START_ROUND_TRIPS: u64 = 8;
+use crate::run::{LONGEST_GAP_US, Run};
 
 #[derive(Default)]
 pub(crate) struct Headers {
@@ -74,20 +69,15 @@ impl Headers {
         arrivals
     }
 
-    pub fn check_gaps(&self, run: &Run, findings: &mut Findings) {
+    /// Returns each time with a quorum and no block that was too long.
+    pub fn check_gaps(&self, run: &Run, findings: &mut Findings) -> Vec<Range<Micros>> {
         let arrivals = self.measured(run).into_iter().map(|(at_us, _)| at_us);
         let times: Vec<Micros> =
             [run.facts.start_us].into_iter().chain(arrivals).chain([run.facts.end_us]).collect();
+        let mut stalled_us = Vec::new();
         for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > LONGEST_GAP_US) {
-            let usual_us = run.longest_gap_us(&(gap[0]..gap[1]));
+            let allowed_us = run.longest_gap_us(&(gap[0]..gap[1]));
             for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
-                // A quorum is four replicas that are caught up, which one that has just been started is not.
-                let due_us = run.faults.catching_up_us(start).map_or(0, |catching_up| {
-                    let whole_us =
-                        WHOLE_START_US.max(WHOLE_START_ROUND_TRIPS * run.facts.longest_round_trip_us);
-                    (catching_up.end + usual_us).min(catching_up.start + whole_us)
-                });
-                let allowed_us = usual_us.max(due_us.saturating_sub(start));
                 if end - start > allowed_us {
                     findings.add(Promise::Stalled, || {
                         let (gap_ms, allowed_ms) = ((end - start) / 1000, allowed_us / 1000);
@@ -96,9 +86,11 @@ impl Headers {
                             run.clock_s(start)
                         )
                     });
+                    stalled_us.push(start..end);
                 }
             }
         }
+        stalled_us
     }
 }
 

@@ -127,7 +127,7 @@ pub fn check(history: &History) -> io::Result<Report> {
     }
     headers.compare(&chain, &mut findings);
     feeds.compare(blocks, &mut findings)?;
-    headers.check_gaps(&run, &mut findings);
+    let stalled_us = headers.check_gaps(&run, &mut findings);
     chain::check_rereading(&chain, &rereads, &mut findings);
     chain::check_reopenings(&run, &chain, &headers, &mut findings);
     chain::check_solvency(&audits, &mut findings);
@@ -148,6 +148,7 @@ pub fn check(history: &History) -> io::Result<Report> {
 
     let (tally, stale) = keys::check(&run, &chain, &headers, &shares, &cancel_alls, &by_key, &mut findings)?;
     let mut report = Report::new(&run, &chain, &headers, &tally, &stale, findings);
+    report.stalled_us = stalled_us;
     report.stale_fills_by_arrival.take_if(|_| !compared_arrivals);
     report.book_age_ms = feeds.book_age(&headers, |at_us| run.is_measured(at_us));
     report.burst_book_age_ms =

@@ -35,7 +35,7 @@ use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use tidewater_check::history::{Facts, Fault, Gateway};
-use tidewater_check::{History, Report};
+use tidewater_check::{History, Promise, Report};
 use tidewater_config::Topology;
 use tidewater_gateway::limits::CURSOR_EVERY_BLOCKS;
 use tidewater_policy::planted::refuse_at_random;
@@ -450,7 +450,7 @@ impl<'a> Story<'a> {
         // The checker knows one epoch, so only the witness judges a story with more.
         let verdict = report
             .as_ref()
-            .map_or_else(|error| Some(error.clone()), broken)
+            .map_or_else(|error| Some(error.clone()), |report| broken(report, &self.nemesis.slow_starts_us))
             .filter(|_| last_block.height.epoch().0 == 0);
         let failure = failure.or(verdict);
         coverage.add("blocks", last_block.height.number());
@@ -511,12 +511,15 @@ impl<'a> Story<'a> {
     }
 }
 
-fn broken(report: &Report) -> Option<Failure> {
+fn broken(report: &Report, slow_starts_us: &[Range<Micros>]) -> Option<Failure> {
+    let is_known =
+        |gap: &Range<Micros>| slow_starts_us.iter().any(|it| it.start == gap.start && gap.end <= it.end);
     let names: Vec<_> = report
         .examples
         .keys()
+        .filter(|&&promise| promise != Promise::Stalled || !report.stalled_us.iter().all(is_known))
         .map(|promise| promise.name())
         .chain(report.unmet.iter().map(String::as_str))
         .collect();
-    (!report.ok).then(|| format!("broken: {}", names.join(", ")))
+    (!names.is_empty()).then(|| format!("broken: {}", names.join(", ")))
 }

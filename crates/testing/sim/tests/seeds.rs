@@ -139,11 +139,6 @@ fn a_replica_that_hears_late_makes_nothing_late() {
 }
 
 #[test]
-fn a_restart_of_everything_on_slow_machines_keeps_every_promise() {
-    assert_all_pass(0..24, |seed| run_ambush(Ambush::RestartEverything, seed));
-}
-
-#[test]
 fn a_deaf_leader_that_limps_is_replaced() {
     assert_all_pass(0..24, |seed| run_ambush(Ambush::DeafenALimpingLeader, seed));
 }

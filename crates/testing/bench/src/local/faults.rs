@@ -1,22 +1,19 @@
 //! Inflicts a workload's faults on a local cluster, on time, and notes what really happened.
 
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_check::history;
 use tidewater_cluster::{self as cluster, LocalCluster};
-use tidewater_types::{Micros, NodeId, ReplicaId};
+use tidewater_types::{Micros, NodeId};
 use tidewater_workload::{Disk, Fault, Harm, Target, Workload};
 
 use crate::{Meter, Site, clock, facts};
 
 /// How long a node has to stop, and again to be ready.
 const RESTARTING: Duration = Duration::from_secs(60);
-/// How long restarted replicas are asked whether they have caught up, and how often. The checker waits no longer.
-const CATCHING_UP_US: Micros = 1_000_000;
-const ASK_EVERY: Duration = Duration::from_millis(10);
 
 pub(super) struct FaultInjector<'a> {
     pub cluster: &'a LocalCluster,
@@ -116,37 +113,12 @@ impl FaultInjector<'_> {
         }
         self.announce(&format!("end of: {}", record.label));
         let end_us = Some(clock::now_us());
-        let has_restarted = record.killed && !record.primaries.is_empty();
-        let caught_up_us = has_restarted.then(|| self.await_a_quorum(ending_us + CATCHING_UP_US));
         let ready_by_us = fault.ready_within_us.map(|within_us| ending_us + within_us);
         let is_ready =
             ready_by_us.is_some_and(|by_us| self.cluster.wait_for(target, clock::until(by_us)).is_ok());
         let ready_us = is_ready.then(clock::now_us).inspect(|_| self.announce(&format!("{target} is ready")));
-        let catching_up_us = caught_up_us.map(|it| ending_us..it);
         let in_force_us = Some(struck_us..ending_us);
-        Ok(history::Fault { end_us, in_force_us, catching_up_us, ready_by_us, ready_us, ..record })
-    }
-
-    /// When four replicas had said that they had caught up, or else `until_us`. Each is asked apart, since one may be paused.
-    fn await_a_quorum(&self, until_us: Micros) -> Micros {
-        let (catching_up, over_us) = (&Mutex::new(history::CatchingUp::default()), &OnceLock::new());
-        thread::scope(|scope| {
-            for replica in ReplicaId::all() {
-                scope.spawn(move || {
-                    while clock::now_us() < until_us && over_us.get().is_none() {
-                        if let Some(status) = self.cluster.status(NodeId::Primary(replica)) {
-                            let mut catching_up = catching_up.lock().expect("asking does not panic");
-                            catching_up.note(replica, &status);
-                            if catching_up.is_over() {
-                                over_us.get_or_init(clock::now_us);
-                            }
-                        }
-                        thread::sleep(ASK_EVERY);
-                    }
-                });
-            }
-        });
-        over_us.get().copied().unwrap_or(until_us)
+        Ok(history::Fault { end_us, in_force_us, ready_by_us, ready_us, ..record })
     }
 
     fn resume(&self, target: Target, holds: &mut Holds) -> Result<()> {

@@ -106,9 +106,6 @@ pub struct Fault {
     pub in_force_us: Option<Range<Micros>>,
     /// Its nodes lost their memory, and must catch up when it ends.
     pub killed: bool,
-    /// From when its killed primaries began to be started until [four had caught up](super::CatchingUp), if that was seen.
-    #[serde(default)]
-    pub catching_up_us: Option<Range<Micros>>,
     /// When the workload wants its nodes to be ready again, and when they said so, if that was in time.
     #[serde(default)]
     pub ready_by_us: Option<Micros>,

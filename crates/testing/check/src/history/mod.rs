@@ -34,7 +34,7 @@
 //! | `bursts` | `{start_us, end_us, cancels}` |
 //! | `group_edges_us` | When a group began or ceased to send, within the measured time |
 //! | `faults` | `{label, start_us, end_us, killed, primaries, workers, gateways}`: when it really began and ended (null for never), and the nodes that it killed, froze, slowed or cut off. A worker is `[replica, shard]` |
-//! | in each fault, optional | `slowed` and `added_round_trip_us`: the replicas that it delayed, and by how much. `catching_up_us`: `{start, end}`, from the restart of its primaries until [four had caught up](CatchingUp). `disks_full`. `holds_clients`: what clients sent to its gateways was held up until its end. `affected`: the gateways whose senders the report sets apart |
+//! | in each fault, optional | `slowed` and `added_round_trip_us`: the replicas that it delayed, and by how much. `disks_full`. `holds_clients`: what clients sent to its gateways was held up until its end. `affected`: the gateways whose senders the report sets apart |
 //! | `takeovers_us` | When each new term was seen, or null |
 //! | `resources` | Consensus message sizes, memory and CPU, which pass into the report unchecked |
 //!
@@ -73,7 +73,6 @@
 //!   body, of the state after it and of the header before, so equal headers mean equal blocks.
 //! - Set-up traffic may be missing from the events. It is always in the blocks.
 
-mod catching_up;
 mod event;
 mod facts;
 mod fed;
@@ -84,7 +83,6 @@ mod stream;
 use std::path::Path;
 use std::{fs, io};
 
-pub use catching_up::CatchingUp;
 pub use event::{ConnectionId, CopyId, Event, Reread, Sent};
 pub use facts::{Burst, Expect, Facts, Fault, Gateway, Group, Resources, Sender};
 pub use fed::Fed;

@@ -74,6 +74,7 @@ impl Report {
             duplicates_in_blocks: blocks.map(|block| block.duplicates).sum(),
             blocks: arrivals.len() as u64,
             block_gap_ms: (!gaps.is_empty()).then(|| Spread::of(&gap_lengths)),
+            stalled_us: Vec::new(),
             book_age_ms: None,
             burst_book_age_ms: None,
             header_sources: headers.sources.iter().map(ToString::to_string).collect(),

@@ -21,6 +21,7 @@
 //! | `copies_sent`, `executed`, `executed_per_s` | `executed` counts distinct keys that the engine ran, rejections included |
 //! | `entries_in_blocks`, `duplicates_in_blocks` | All entries, and those that repeat a key |
 //! | `blocks`, `block_gap_ms` | Their number, and the time between their first arrivals at any gateway |
+//! | `stalled_us[]` | The `start` and `end` of each breach of `stalled`, on the clock of the run's history |
 //! | `book_age_ms`, `burst_book_age_ms` | From a block's first arrival until a subscriber has its book: in all, and in bursts |
 //! | `takeovers` | Terms that began in the measured time |
 //! | `header_sources` | The nodes whose hashes were compared |
@@ -55,8 +56,10 @@ mod steadiness;
 mod verdict;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::Serialize;
+use tidewater_types::Micros;
 
 use crate::Promise;
 use crate::history::Host;
@@ -92,6 +95,8 @@ pub struct Report {
     pub duplicates_in_blocks: u64,
     pub blocks: u64,
     pub block_gap_ms: Option<Spread>,
+    /// Each breach of `stalled`.
+    pub stalled_us: Vec<Range<Micros>>,
     /// From a block's first arrival at any client until a subscriber has its book.
     pub book_age_ms: Option<Spread>,
     pub burst_book_age_ms: Option<Spread>,

@@ -250,31 +250,9 @@ fn the_longest_gap_depends_on_the_topology_and_on_what_failed() {
         let workers = (0..4).map(|replica| (ReplicaId(replica), Shard(0))).collect();
         script.facts.faults.push(Fault { workers, killed: true, ..fault(&[]) })
     });
-    // Or from when four of those said that they had caught up, but the whole start has only 1 s.
-    let restart = |primaries: &[u8], began_ms: u64, said_ms: u64| Fault {
-        killed: true,
-        catching_up_us: Some(began_ms * MS..said_ms * MS),
-        ..fault(primaries)
-    };
-    allows(4350, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 8000, 8100)));
-    allows(4850, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 8000, 8600)));
-    allows(5000, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 8000, 9500)));
-    allows(4900, &|script| script.facts.faults.push(restart(&[0, 1, 2, 3], 7900, 9500)));
-    // Or eight round trips, if that is more.
-    allows(5260, &|script| {
+    allows(4880, &|script| {
         script.facts.longest_round_trip_us = 220 * MS;
-        script.facts.faults.push(restart(&[0, 1, 2, 3], 7500, 9500));
-    });
-    // Their word counts for nothing if the quorum was never lost, or was brought back by the end of a pause.
-    allows(250, &|script| {
-        script.facts.faults.push(Fault {
-            start_us: T,
-            end_us: Some(4 * T),
-            ..restart(&[0, 1, 2], 4000, 4600)
-        })
-    });
-    allows(4250, &|script| {
-        script.facts.faults.push(Fault { killed: false, ..restart(&[0, 1, 2, 3], 8000, 8600) })
+        script.facts.faults.push(Fault { killed: true, ..fault(&[0, 1, 2, 3, 4, 5, 6]) });
     });
 }
 

@@ -22,6 +22,7 @@ mod takeover;
 mod upgrading;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::Rng;
 use tidewater_check::history::Fault;
@@ -123,6 +124,8 @@ pub struct Nemesis {
     clear_us: Micros,
     /// Every lag and slow disk. On four replicas at once they lengthen the gap that counts as an outage.
     pub delays: Vec<Fault>,
+    /// For each restart of everything, the time within which it is known to break `stalled`.
+    pub slow_starts_us: Vec<Range<Micros>>,
 }
 
 impl Nemesis {
@@ -137,6 +140,7 @@ impl Nemesis {
             shards: world.nodes[0].shards,
             clear_us: 0,
             delays: Vec::new(),
+            slow_starts_us: Vec::new(),
         }
     }
 

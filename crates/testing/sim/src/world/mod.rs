@@ -14,7 +14,7 @@ use tidewater_types::clock::ClockState;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
 use tidewater_types::peer::ToPrimary;
-use tidewater_types::{GatewayId, Micros, NodeId, release};
+use tidewater_types::{GatewayId, Micros, NodeId, QUORUM, release};
 
 pub use self::duplicates::Unheard;
 use self::effort::Effort;
@@ -156,15 +156,10 @@ impl<'a> World<'a> {
 
     /// Whether four replicas say that they have caught up.
     pub fn has_a_quorum(&mut self) -> bool {
-        let (now_us, mut catching_up) = (self.now_us(), tidewater_check::history::CatchingUp::default());
-        for node in &mut self.nodes {
-            if let NodeId::Primary(replica) = node.id
-                && let Some(status) = node.status(now_us)
-            {
-                catching_up.note(replica, &status);
-            }
-        }
-        catching_up.is_over()
+        let now_us = self.now_us();
+        let primaries = self.nodes.iter_mut().filter(|node| matches!(node.id, NodeId::Primary(_)));
+        let metrics = primaries.filter_map(|node| node.status(now_us)).flat_map(|status| status.metrics);
+        metrics.filter(|metric| metric.name == "caught_up" && metric.value == 1.0).count() >= QUORUM
     }
 
     /// Starts a node that is down, unless it is started or stopped again first.
