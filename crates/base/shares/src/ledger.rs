@@ -264,6 +264,7 @@ impl Ledger {
         let figures = &venue.figures[offer.class as usize];
         let waits = venue.holds_back(offer.class)
             && standing.debt > 0
+            && tiny::is_tiny(price(1, offer.weight), figures)
             && standing.part.is_none_or(|it| it.steps == 0);
         let runs = room > 0 && !waits
             || venue.has_room
@@ -452,7 +453,7 @@ impl Ledger {
         offer: &Offer,
         cost: u32,
     ) {
-        let (venue, class, price) = (&mut self.venue, offer.class as usize, price(cost, offer.weight));
+        let (price, venue, class) = (self.venue.price(offer, cost), &mut self.venue, offer.class as usize);
         let (row, figures) = (&mut self.holders[place], &venue.figures[class]);
         // Credit keeps most of the allowance free for the copies that come in time.
         let drawn = (debt + price - figures.allowance / 5).min(price).min(credit).max(0);

@@ -33,6 +33,27 @@ fn weights_capacity_and_budgets_change_under_load() {
     }
 }
 
+/// A share is 286 a second for the first holder, and about 0.6 for each of the crowd.
+#[test]
+fn a_holder_of_great_weight_keeps_its_share_among_tiny_ones() {
+    for (offered_per_s, least_part) in [(230.0, 0.98), (860.0, 0.9)] {
+        let crowd = Load::new(10..3_010, 8_000.0, CANCELS).during(500..u64::MAX);
+        let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new([2], offered_per_s, CANCELS), crowd]);
+        cluster.set_policy(Policy {
+            capacity: 2_000,
+            weights: vec![(HolderId(2), 500)],
+            ..Policy::default()
+        });
+        cluster.run_until(5_500);
+        for span_ms in (2_500..=3_500).step_by(500).map(|from_ms| from_ms..from_ms + 2_000) {
+            let got = 2.0 * cluster.record.admitted_per_s(2..3, Class::Cancel, span_ms.clone());
+            let part = got / cluster.record.part(2, Class::Cancel, span_ms.clone());
+            assert!((least_part..=1.1).contains(&part), "it got {part} of its part in {span_ms:?}");
+            assert!((1_800.0..=2_200.0).contains(&cluster.record.venue_admitted_per_s(span_ms)));
+        }
+    }
+}
+
 #[test]
 fn a_throttle_the_share_query_and_the_status_agree_on_the_rate() {
     let mut cluster = Cluster::new(CONTINENTAL, 20_000, &[Load::new(2..12, 200_000.0, CANCELS).skew(0.5)]);
