@@ -52,3 +52,5 @@
 | A stall moved flooders' shares of takes to its start | [a-stall-moved-takers-shares](a-stall-moved-takers-shares.md) |
 | Workers that were full saw no demand, and throttled nothing | [full-workers-saw-no-demand](full-workers-saw-no-demand.md) |
 | Tiny shares passed the capacity while their debts grew | [tiny-debts-hid-an-excess](tiny-debts-hid-an-excess.md) |
+| A holder of great weight was held back with the tiny shares around it | [tiny-shares-held-back-a-large-one](tiny-shares-held-back-a-large-one.md) |
+| A crowd that woke at once stopped every worker | [waking-crowd-stopped-every-worker](waking-crowd-stopped-every-worker.md) |
