@@ -13,5 +13,8 @@ measures demand over the whole turn. A figure stays for as long as workers are l
 
 **Cost.** A worker that is paused twice in a row judges one turn by an old forecast.
 
+It was feared that one long pause would now lower the capacity at once. In the simulator it does not, even if all seven workers are paused for 2 s:
+one late turn counts for little, and a lane that stands still is no backlog. `one_pause_of_workers_lowers_no_capacity` holds that.
+
 **Tests:** `workers_whose_every_turn_is_as_long_as_a_pause_*`, in which all of four times the capacity passed, and
 `late_workers_keep_their_figure_until_they_have_had_time_to_throttle`.

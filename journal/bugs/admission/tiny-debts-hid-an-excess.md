@@ -24,4 +24,5 @@ run only for their floors, and are paid less.
 **Tests:** `tiny_venues_whose_holders_are_near_their_floors_keep_to_their_capacity`.
 
 **Left.** Six of the 199 are still unfair. Five admit 113 to 136%. In one of those the floors alone need the whole capacity. The ledger's floor is also more
-generous than the contract's, and a holder that owes nothing never waits. Seed 573 is `known_issue_a_tiny_venue_*`. In seed 530 one holder gets 117% of its part, as it did before.
+generous than the contract's, and a holder that owes nothing never waits. In seed 530 one holder gets 117% of its part, as it did before: the level
+swings, and only that holder sends enough to use its peaks. That seed and 573 are `known_issue_a_tiny_venue_*`.

@@ -3,6 +3,7 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::Class;
 
 use crate::cluster::{Cluster, TOPOLOGIES};
 use crate::load::{Load, Route};
@@ -49,6 +50,19 @@ fn known_issue_a_tiny_venue_of_120_a_second_keeps_to_its_capacity() {
     for from_ms in (2_000..4_000).step_by(100) {
         let part = record.venue_admitted_per_s(from_ms..from_ms + 2_000) / f64::from(record.policy.capacity);
         assert!(part < 1.36, "it has got worse: {part}");
+    }
+    record.assert_promises();
+}
+
+/// The level swings, since few copies make it up. The busiest holder alone can use its peaks.
+#[test]
+#[should_panic(expected = "holder 137 got")]
+fn known_issue_a_tiny_venue_of_440_a_second_gives_its_busiest_holder_only_its_part() {
+    let record = run(530);
+    for span_ms in (2_000..4_000).step_by(100).map(|from_ms| from_ms..from_ms + 2_000) {
+        let got = 2.0 * record.admitted_per_s(137..138, Class::Make, span_ms.clone());
+        let part = got / record.part(137, Class::Make, span_ms);
+        assert!(part < 1.2, "it has got worse: {part}");
     }
     record.assert_promises();
 }

@@ -8,7 +8,7 @@ use tidewater_config::Topology;
 use tidewater_gateway::ConnectionId;
 use tidewater_types::action::Operation;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Digest, Entry, Micros, NodeId, PublicKey, REPLICAS, ReplicaId};
+use tidewater_types::{Digest, Entry, Micros, NodeId, PublicKey, REPLICAS, ReplicaId, Shard};
 
 use super::Story;
 use crate::clients::{Kind, Traders};
@@ -134,4 +134,33 @@ fn after_all_executors_were_slow() {
 #[test]
 fn after_a_regions_executors_were_slow() {
     assert_recovers(Overload { executors: 3, slower: 4.0, traffic: 1 });
+}
+
+/// They take time to read what gathered meanwhile, but that is no lasting queue.
+#[test]
+fn one_pause_of_workers_lowers_no_capacity() {
+    for (workers, pause_ms) in [(1, 700), (4, 700), (REPLICAS, 700)] {
+        let mut random = Random::seed_from_u64(0);
+        let scenario = Scenario { capacity: 2_000_000, ..one_gateway_each(&mut random) };
+        let mut story = Story::new(&scenario, random);
+        story.found().unwrap();
+        story.measured.start = story.world.now_us();
+        let world = &mut story.world;
+        let traders = &mut Traders::new(0, &scenario, &mut world.random);
+        for replica in ReplicaId::all() {
+            let index = world.index(NodeId::Worker(replica, Shard(0)));
+            world.efforts[index].byte_us = 0.7;
+        }
+        trade(world, traders, 5, 500);
+        for replica in ReplicaId::all().take(workers) {
+            let index = world.index(NodeId::Worker(replica, Shard(0)));
+            world.nodes[index].paused_until_us = world.now_us() + pause_ms * MS;
+        }
+        trade(world, traders, 5, pause_ms + 1_500);
+        story.stop_trading();
+        story.demand_progress().and_then(|()| story.close_books()).unwrap();
+        let report = story.judge(None).report.unwrap();
+        let least = report.timeline.iter().map(|step| step.capacity).min();
+        assert_eq!(least, Some(2_000_000), "after {workers} were paused for {pause_ms} ms");
+    }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use tidewater_check::history::Sender;
+use tidewater_check::{Promise, Report};
 use tidewater_types::action::Operation;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::Ladder;
@@ -62,10 +63,10 @@ fn play(flood: Flood) -> Vec<Micros> {
 }
 
 /// The same for a flood that breaks service promises. The venue must stay safe, and trade again after it.
-fn survive(flood: Flood) -> Vec<Micros> {
+fn survive(flood: Flood) -> (Vec<Micros>, Report) {
     let (p99s_us, outcome) = record(flood);
     assert!(outcome.report.as_ref().is_some_and(|it| it.is_safe()), "{outcome}");
-    p99s_us
+    (p99s_us, outcome.report.unwrap())
 }
 
 fn record(flood: Flood) -> (Vec<Micros>, Outcome) {
@@ -197,7 +198,7 @@ fn a_flood_under_the_ceiling_makes_nobody_late() {
 #[should_panic(expected = "quiet cancels were slow")]
 fn known_issue_executors_that_carry_less_than_a_normal_day_serve_quiet_cancels() {
     let (speed_per_s, offered_per_s) = (60_000, 150_000);
-    let p99s_us =
+    let (p99s_us, _) =
         survive(Flood { speed_per_s, offered_per_s, span_ms: 5_000, action: cancel_few, ..TENFOLD });
     assert!(p99s_us[1] < 1_500_000 && p99s_us[5] < 250_000, "it has got worse: {p99s_us:?}");
     assert_within(5, &p99s_us);
@@ -208,7 +209,13 @@ fn known_issue_executors_that_carry_less_than_a_normal_day_serve_quiet_cancels()
 #[should_panic(expected = "quiet cancels were slow")]
 fn known_issue_workers_that_cannot_read_a_flood_serve_quiet_cancels() {
     let (speed_per_s, workers_bytes_per_s, offered_per_s) = (2_000_000, 2e6, 700_000);
-    let p99s_us =
+    let (p99s_us, report) =
         survive(Flood { speed_per_s, workers_bytes_per_s, offered_per_s, span_ms: 3_000, ..TENFOLD });
+    // Of 25,500 cancels within their share, four seeds refused up to 7,000 and delayed up to 15,000.
+    let is_bounded = report.violations[&Promise::WronglyThrottled] < 10_000
+        && report.violations[&Promise::Late] < 20_000
+        && report.cancels.cancel_ms.is_some_and(|it| it.p99 < 2_500.0)
+        && report.block_gap_ms.is_some_and(|it| it.max < 1_000.0);
+    assert!(is_bounded, "it has got worse: {report}");
     assert_within(5, &p99s_us);
 }
