@@ -11,4 +11,5 @@
 - **What is left:** A second independent test sent keys to two gateways 20 ms apart, and 40 of 3,840 were unmarked at both. A look-up can
   find the twin before the copy's own worker has spoken. Where it finds the key only committed, the worker's word now still counts
   (`so_is_one_whose_key_was_found_committed…`). Where it finds the outcome, the gateway cannot tell whose copy ran, since a fate names no
-  gateway (`known_issue_a_copy_whose_twins…`). To wait for the worker would hold an outcome back for a node that may have failed.
+  gateway. To wait for the worker would hold an outcome back for a node that may have failed. [Executors now say which
+  ran](../gateway/several-copies-or-none-were-unmarked.md).

@@ -216,11 +216,8 @@ impl Executor {
             let progress = self.runner.step(next_job, &mut notify);
             if let Some(engine) = self.runner.engine.live_mut() {
                 self.refusals.extend(self.runner.anchor.time, engine.take_refusals());
-                // Release 0.4.0 would close a link that told it of these.
-                if self.required_rules >= Rules::V5 {
-                    self.notices.note_duplicates(engine.take_duplicates());
-                }
             }
+            self.note_duplicates();
             match progress.map_err(|error| Halt::Unsafe(format!("the next block cannot be run: {error}")))? {
                 Progress::Idle => break false,
                 Progress::Ran { urgent: true, .. } if self.notices.is_waiting() => break true,
@@ -244,6 +241,7 @@ impl Executor {
         if let Some(engine) = self.runner.engine.live_mut() {
             self.notices.explain(self.runner.anchor.time, engine.take_details(), out);
         }
+        self.note_duplicates();
         let replica = self.replica.filter(|_| self.feed.is_caught_up());
         self.refusals.flush(replica, self.runner.anchor.dealt(), out);
         self.notices.flush(self.runner.anchor.time, sealed, out);
@@ -255,6 +253,13 @@ impl Executor {
             self.prepare_next_rules(out);
         }
         Ok(more)
+    }
+
+    fn note_duplicates(&mut self) {
+        // Release 0.4.0 would close a link that told it of these.
+        if let Some(engine) = self.runner.engine.live_mut().filter(|_| self.required_rules >= Rules::V5) {
+            self.notices.note_duplicates(engine.take_duplicates());
+        }
     }
 
     fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {

@@ -13,10 +13,10 @@
 //!
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
-mod answered;
 mod checks;
 mod early;
 mod hedging;
+mod marks;
 mod refusals;
 mod unknown_keys;
 
@@ -58,7 +58,7 @@ pub struct Copies {
     lookups_at_us: Micros,
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
-    answered: answered::Answered,
+    marks: marks::Marks,
     retries: Retries,
     pub full_disks: FullDisks,
     early: early::Early,
@@ -92,7 +92,7 @@ const UNCONFIRMED: &str = "the venue takes only cancels and exits, since it was 
 impl Copies {
     pub fn new(shards: u8, pending: Pending, first_serial: u32) -> Self {
         Self {
-            answered: answered::Answered::new(pending.hasher.clone()),
+            marks: marks::Marks::new(&pending),
             pending,
             queues: (0..shards).map(|shard| Dispatch::new(shard, first_serial)).collect(),
             checks: VecDeque::new(),
@@ -139,6 +139,7 @@ impl Copies {
             };
         self.tally.received += 1;
         let is_typical = alone || entry.action.class() == Some(Class::Cancel);
+        let (after, claim) = self.marks.of_new_copy(entry.sender, entry.key, cx.venue.published());
         let ticket = self.pending.insert(Copy {
             connection,
             id,
@@ -154,7 +155,8 @@ impl Copies {
             hedges: Hedges::default(),
             timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
             is_typical,
-            follows_outcome: self.answered.has(entry.sender, entry.key),
+            after,
+            claim,
             entry,
             signatory: Signatory { generation, link: link.unwrap_or_default() }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
@@ -277,6 +279,9 @@ impl Copies {
                 group.iter().for_each(|&notice| self.settle(from, notice, cx));
             }
         }
+        if from.of_own_copy {
+            self.marks.forget_contested(from.node);
+        }
     }
 
     /// Settles the copies of one key.
@@ -285,7 +290,8 @@ impl Copies {
         let mut tickets = mem::take(&mut self.same_key);
         tickets.extend(self.pending.of_key(sender, key));
         tickets.sort_unstable();
-        let mut share_used = false;
+        let height = if let Fate::Ran { outcome, .. } = fate { outcome.height } else { Height::default() };
+        let mut round = self.round(from, (sender, key), height, &tickets, cx.venue.rules);
         for ticket in tickets.drain(..) {
             let copy = self.pending.get(ticket).expect("just found");
             if from.of_own_copy
@@ -301,15 +307,12 @@ impl Copies {
                     Verdict::KeyReused
                 }
                 Fate::Ran { outcome, .. } => {
-                    // A block that was published before the copy came cannot have run it.
-                    let duplicate = outcome.height <= copy.arrived
-                        || copy.follows_outcome
-                        || !copy.may_run()
-                        || copy.duplicate && !copy.hedges.is_in_doubt()
-                        || share_used;
-                    // A later copy can overtake only an earlier one that is in no batch, and only a notice shows that.
-                    share_used |= copy.may_run() || !from.of_own_copy;
-                    self.answered.note(sender, key, outcome.height, cx.venue.published());
+                    let Some(duplicate) = round.is_duplicate(copy) else {
+                        self.look_up(ticket);
+                        self.keep_waiting(ticket, true, cx);
+                        continue;
+                    };
+                    self.marks.note_answer(sender, key, outcome.height, cx.venue.published());
                     Verdict::Outcome { outcome, duplicate }
                 }
                 Fate::NeverRan => Verdict::Expired,
@@ -351,6 +354,7 @@ impl Copies {
         match copy.stage {
             Stage::Acked => {}
             _ if committed => {
+                copy.duplicate |= !copy.may_run();
                 copy.stage = Stage::Acked;
                 let ack = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::Ack };
                 if !copy.answered {
@@ -391,6 +395,9 @@ impl Copies {
         let copy = self.pending.get(ticket).expect("the caller found it");
         let may_run = copy.hedges.is_in_doubt() && !Bug::RefuseWhatIsInDoubt.is_planted();
         assert!(!(may_run && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
+        if matches!(verdict, Verdict::InDoubt) {
+            self.marks.note_dropped(copy);
+        }
         if let Some(retry) = copy.retry {
             self.retries.leave(copy.holder, retry);
         }

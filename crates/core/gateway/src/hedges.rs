@@ -21,6 +21,8 @@ struct Others {
     spare: Option<Attempt>,
     /// Their workers never said what became of them.
     abandoned: Vec<Attempt>,
+    /// The serials, the awaited one's too, that cannot claim the key, since another has.
+    lost: Vec<u32>,
 }
 
 impl Hedges {
@@ -51,9 +53,24 @@ impl Hedges {
         self.0.get_or_insert_default().abandoned.push(attempt);
     }
 
+    pub fn serials(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().flat_map(|it| it.spare.iter().chain(&it.abandoned)).map(|it| it.serial)
+    }
+
+    pub fn note_lost(&mut self, serial: u32) {
+        if !self.is_lost(serial) {
+            self.0.get_or_insert_default().lost.push(serial);
+        }
+    }
+
+    #[inline]
+    pub fn is_lost(&self, serial: u32) -> bool {
+        self.0.as_ref().is_some_and(|it| it.lost.contains(&serial))
+    }
+
     /// Forgets an attempt that has come to nothing. False unless just one fits the description.
     pub fn end(&mut self, is_it: impl Fn(&Attempt) -> bool) -> bool {
-        let Some(Others { spare, abandoned }) = self.0.as_deref_mut() else { return false };
+        let Some(Others { spare, abandoned, .. }) = self.0.as_deref_mut() else { return false };
         let is_certain = spare.iter().chain(&*abandoned).filter(|it| is_it(it)).count() == 1;
         if is_certain {
             spare.take_if(|it| is_it(it));

@@ -47,6 +47,18 @@ pub enum Stage {
     Overdue,
 }
 
+/// Whether one of a copy's attempts has claimed its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// A notice will show.
+    Open,
+    /// Only a trace will, since a notice may be that of an earlier copy which is gone.
+    Rivalled,
+    Won,
+    /// The executor that was asked has not run all the blocks since it came.
+    Untraceable,
+}
+
 pub struct Copy {
     pub connection: ConnectionId,
     pub id: u32,
@@ -78,8 +90,9 @@ pub struct Copy {
     pub retry: Option<Retry>,
     /// Its fate rides on another copy, which may have gone through another gateway.
     pub duplicate: bool,
-    /// This gateway had given its key's outcome when it came.
-    pub follows_outcome: bool,
+    /// No block up to this one can have run it.
+    pub after: Height,
+    pub claim: Claim,
     /// It skips the worker's duplicate filter, which may know its key from a batch that is stuck.
     pub insist: bool,
     /// Those that its client has been given.
@@ -101,6 +114,17 @@ impl Copy {
     /// Whether a batch may hold this very copy, or the client has been told that one holds its key.
     pub fn may_run(&self) -> bool {
         self.hedges.is_in_doubt() || matches!(self.stage, Stage::Sent(_) | Stage::Acked)
+    }
+
+    /// Of its attempts that a batch may hold, if it [may run](Self::may_run).
+    pub fn serials(&self) -> impl Iterator<Item = u32> {
+        std::iter::once(self.serial).chain(self.hedges.serials())
+    }
+
+    /// Whether each of its attempts is known to have found its key taken.
+    #[inline]
+    pub fn has_lost(&self) -> bool {
+        self.duplicate && !self.hedges.is_in_doubt() || self.serials().all(|it| self.hedges.is_lost(it))
     }
 }
 

@@ -86,6 +86,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Shadow(_)
         | E::Identify(_)
         | E::LookUp(_)
+        | E::Trace(_)
         | E::Probe { .. }
         | E::Recheck(_)
         | E::Query { .. }

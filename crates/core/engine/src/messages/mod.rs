@@ -6,6 +6,7 @@ mod admin;
 mod admit;
 mod cancels;
 mod claim;
+mod claimants;
 mod cost;
 mod desk;
 mod early;
@@ -66,6 +67,7 @@ impl Engine {
                 (order.account, Outcome { height: self.block.height(), effect: cancelled(order) })
             && self.keys.add(entry.sender, entry.key, content, self.clock.now(), outcome)
         {
+            self.queues.claimants.note_claim(gateway, routed.attempt);
             self.trading().unrest(found);
             self.block.ran(entry, Some(account), outcome.effect);
             return tell(Fate::Ran { content, outcome });
@@ -75,6 +77,7 @@ impl Engine {
         else {
             return tell(self.skip(routed));
         };
+        self.queues.claimants.note_claim(gateway, routed.attempt);
         if entry.sender.operates() {
             self.access.note_activity(self.block.height(), self.clock.now());
         }
@@ -114,7 +117,7 @@ impl Engine {
     fn skip(&mut self, routed: &Routed) -> Fate {
         let (name @ OrderRef { sender, key }, fate) =
             (name_of(&routed.entry), self.desk().note_repeat(routed));
-        self.queues.note_duplicate(routed, fate);
+        self.queues.claimants.note_duplicate(routed, fate);
         if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
             self.block.duplicate(name);
         } else {

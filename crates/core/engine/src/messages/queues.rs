@@ -5,13 +5,12 @@ use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Action, Entry, Fate, GatewayId, Order};
+use tidewater_types::{Action, Entry, GatewayId, Order};
 
 use super::claim::{Claim, Phase};
+use super::claimants::Claimants;
 use super::cost::Arrival;
-use crate::Engine;
 use crate::block::name_of;
 use crate::books::Priority;
 use crate::keys::Keys;
@@ -31,8 +30,7 @@ pub struct SealQueues {
     pub echoes: Vec<(GatewayId, OrderRef)>,
 
     // Scratch.
-    /// See [`Engine::take_duplicates`].
-    pub duplicates: Vec<(GatewayId, OrderRef, u32)>,
+    pub claimants: Claimants,
     /// The phase and place of the first so many of each queue. Few messages are looked for, so it is filled on demand.
     places: (HashMap<OrderRef, (usize, usize)>, [usize; 5]),
     /// Takes that have been read from a snapshot, and are not yet back in their queue.
@@ -80,25 +78,10 @@ impl Section for SealQueues {
     }
 }
 
-impl Engine {
-    /// The attempts that have found their keys taken since the last call, each with its serial. Those that are not taken
-    /// before the next seal are dropped.
-    pub fn take_duplicates(&mut self) -> impl Iterator<Item = (GatewayId, OrderRef, u32)> {
-        self.queues.duplicates.drain(..)
-    }
-}
-
 impl SealQueues {
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("waiting", self);
         visit("kept_places", &mut self.kept_places);
-    }
-
-    /// For a copy that could not claim its key, which has this fate.
-    pub fn note_duplicate(&mut self, routed: &Routed, fate: Fate) {
-        if let (Fate::Committed { .. } | Fate::Ran { .. }, Some(attempt)) = (fate, routed.attempt) {
-            self.duplicates.push((routed.gateway, name_of(&routed.entry), attempt.serial));
-        }
     }
 
     fn waiting(&self) -> Vec<Waiting> {

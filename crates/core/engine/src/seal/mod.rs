@@ -121,8 +121,11 @@ impl Engine {
 
     /// Tells the gateways of later copies what became of their keys.
     fn answer_echoes(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) {
-        self.queues.echoes.retain(|&(gateway, OrderRef { sender, key })| {
-            let fate = self.keys.recent_fate(sender, key, self.clock.now());
+        let fate = |OrderRef { sender, key }| self.keys.recent_fate(sender, key, self.clock.now());
+        let is_queued = |name| matches!(fate(name), Fate::Committed { .. });
+        self.queues.claimants.seal(self.block.height(), self.clock.now(), is_queued);
+        self.queues.echoes.retain(|&(gateway, name @ OrderRef { sender, key })| {
+            let fate = fate(name);
             let is_waiting = matches!(fate, Fate::Committed { .. });
             if !is_waiting {
                 notify(gateway, Notice { sender, key, fate });

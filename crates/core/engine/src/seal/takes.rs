@@ -68,7 +68,6 @@ impl Engine {
         *self.queues.of(Phase::Takes) = takes;
         // The takes that still wait come before all of the next block's cancel-alls.
         self.fences.forget_commits();
-        self.queues.duplicates.clear();
         self.queues.iter_mut().for_each(|(_, claim)| claim.committed = Moment::default());
     }
 

@@ -2,7 +2,7 @@
 
 use tidewater_archivist::{Errand, Question, Request};
 use tidewater_types::machine::{Context, Drain, Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, ToExecutor};
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, ToExecutor, ToGateway};
 use tidewater_types::query::Query;
 use tidewater_types::{Key, Micros, NodeId, SenderId};
 
@@ -61,6 +61,11 @@ impl Machine for Executor {
             ToExecutor::LookUp(keys) => {
                 self.tell_again(from, &keys, out);
                 self.requests.look_up(from, keys);
+            }
+            ToExecutor::Trace(attempts) => {
+                if let (NodeId::Gateway(gateway), Some(engine)) = (from, self.runner.engine.live()) {
+                    out.send(from, ToGateway::Traced(engine.trace(gateway, attempts)));
+                }
             }
             ToExecutor::Probe { sender, key } => {
                 self.tell_again(from, &[(sender, key)], out);

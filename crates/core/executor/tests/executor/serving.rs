@@ -331,6 +331,34 @@ fn once_no_older_gateway_can_listen_it_hears_which_attempts_were_duplicates() {
 }
 
 #[test]
+fn a_gateway_that_comes_from_another_executor_learns_which_of_its_attempts_claimed_their_keys() {
+    use tidewater_types::attempt::Attempt;
+    use tidewater_types::batch::{LaneKind, Routed};
+    use tidewater_types::block::OrderRef;
+    let mut world = World::with_venue_under(tidewater_types::seal::Rules::V5, 1, Retention::default());
+    world.send(NODE, ToExecutor::Attach(false));
+    let (before, [own, foreign, free]) = (world.header(NODE).height, [(); 3].map(|()| world.key()));
+    let attempt = |(gateway, key, serial)| Routed {
+        attempt: Some(Attempt { serial, ..Attempt::default() }),
+        ..Routed::new(
+            GatewayId(gateway),
+            Default::default(),
+            Entry { sender: ALICE, key, action: Action::AddAccount },
+        )
+    };
+    let committed = [(0, own, 7), (0, own, 8), (1, foreign, 9), (0, foreign, 9)];
+    world.routed_batch(0, LaneKind::Cancels, committed.map(attempt).into());
+    world.trade_ms(30, 1);
+    let asked = [(own, 7), (own, 8), (foreign, 9), (foreign, 10), (free, 11)];
+    let asked = asked.map(|(key, serial)| (OrderRef { sender: ALICE, key }, serial));
+    let [ToGateway::Traced(traced)] = &world.ask(NODE, ToExecutor::Trace(asked.into()))[..] else {
+        panic!("no answer")
+    };
+    assert_eq!((&traced.claimed[..], &traced.others[..]), (&asked[..1], &asked[1..4]));
+    assert!(traced.since.is_some_and(|since| since <= before));
+}
+
+#[test]
 fn a_gateway_that_comes_from_another_executor_gets_the_details_that_it_missed() {
     let questions =
         [|key| ToExecutor::Probe { sender: BOB, key }, |key| ToExecutor::LookUp(vec![(BOB, key)])];

@@ -3,14 +3,16 @@
 use std::mem;
 
 use tidewater_policy::planted::Bug;
+use tidewater_types::block::OrderRef;
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
-use tidewater_types::{Micros, Refusal};
+use tidewater_types::seal::Rules;
+use tidewater_types::{Entry, Micros, Refusal};
 
 use super::{Context, Copies};
 use crate::limits::ANSWER_TIMEOUT_US;
-use crate::pending::Stage;
+use crate::pending::{Claim, Stage};
 
 /// Copies checked on in one turn.
 const COPIES_PER_TURN: usize = 4096;
@@ -86,16 +88,27 @@ impl Copies {
     pub(super) fn send_lookups(&mut self, cx: &Context, out: &mut Outbox) -> Option<Micros> {
         if !self.lookups.is_empty() && cx.now.mono_us >= self.lookups_at_us {
             self.lookups_at_us = cx.now.mono_us + LOOKUP_EVERY_US;
-            let mut keys = Vec::new();
+            let (mut keys, mut attempts) = (Vec::new(), Vec::new());
             while keys.len() < LOOKUPS_AT_ONCE
                 && let Some(ticket) = self.lookups.pop_front()
             {
                 let Some(copy) = self.pending.get(ticket) else { continue };
                 copy.listed = false;
-                keys.push((copy.entry.sender, copy.entry.key));
+                let Entry { sender, key, .. } = copy.entry;
+                keys.push((sender, key));
+                if cx.venue.rules >= Rules::V5
+                    && copy.may_run()
+                    && copy.claim != Claim::Won
+                    && !copy.has_lost()
+                {
+                    attempts.extend(copy.serials().map(|serial| (OrderRef { sender, key }, serial)));
+                }
             }
             if let Some(executor) = cx.routes.executor().filter(|_| !keys.is_empty()) {
                 self.tally.looked_up += keys.len() as u64;
+                if !attempts.is_empty() {
+                    out.send(executor, ToExecutor::Trace(attempts));
+                }
                 out.send(executor, ToExecutor::LookUp(keys));
             }
         }

@@ -15,7 +15,10 @@ impl Copies {
         let is_parked = |copy: &Copy| {
             copy.stage == Stage::Parked && copy.hedges.is_in_doubt() && cx.routes.shard(copy.holder) == shard
         };
-        self.pending.select(is_parked).into_iter().for_each(|ticket| self.hold(ticket, cx));
+        for ticket in self.pending.select(is_parked) {
+            self.pending.get(ticket).expect("just selected").duplicate = false;
+            self.hold(ticket, cx);
+        }
         for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
             // If a slow worker's batch has reached the next worker, it will most likely be committed.
             self.pending.get(ticket).expect("just selected").insist = failure == Failure::Gone;

@@ -5,7 +5,6 @@
 use tidewater_admission::Offer;
 use tidewater_policy::failover::is_cancel;
 use tidewater_policy::planted::Bug;
-use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Decline, Refused, Throttle};
 use tidewater_types::{Class, Key, NodeId, Refusal, SenderId};
@@ -52,18 +51,6 @@ impl Copies {
             }
         }
         self.same_key = tickets;
-    }
-
-    /// The engine passed over these attempts, since others had their keys. A copy with further attempts may itself have run.
-    pub fn found_taken(&mut self, attempts: &[(OrderRef, u32)]) {
-        for &(OrderRef { sender, key }, serial) in attempts {
-            for ticket in self.pending.of_key(sender, key).collect::<Vec<_>>() {
-                let copy = self.pending.get(ticket).expect("just found");
-                copy.duplicate |= matches!(copy.stage, Stage::Sent(_) | Stage::Acked)
-                    && copy.serial == serial
-                    && copy.hedges.is_empty();
-            }
-        }
     }
 
     /// A worker turned copies of this key away for an attempt that the engine has since refused.

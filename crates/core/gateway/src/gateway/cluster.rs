@@ -219,7 +219,8 @@ impl Machine for Gateway {
                 details.into_iter().for_each(|(message, detail)| self.explain(message, detail));
             }
             ToGateway::Required(rules) => self.venue.rules = self.venue.rules.max(rules),
-            ToGateway::Duplicates(attempts) => self.copies(now).0.found_taken(&attempts),
+            ToGateway::Duplicates(attempts) => self.copies(now).0.found_taken(from, &attempts),
+            ToGateway::Traced(traced) => self.copies.traced(traced),
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);
                 if let Some(rank) = self.routes.executors.answered_probe(now.mono_us, from) {

@@ -210,10 +210,10 @@ fn so_is_one_whose_key_was_found_committed_before_it_was_turned_away() {
     }
 }
 
-/// A fate does not say through which gateway its key came.
+/// A fate does not say through which gateway its key came, and an executor of 0.4.0 cannot be asked.
 #[test]
 #[should_panic(expected = "duplicate: false")]
-fn known_issue_a_copy_whose_twins_outcome_overtakes_it_is_marked_a_duplicate() {
+fn known_issue_before_finalize_a_copy_whose_twins_outcome_overtakes_it_is_marked_a_duplicate() {
     let mut rig = Rig::new();
     let (_, sent) = overtaken(&mut rig, ran);
     rig.decline(&sent, Decline::Duplicate);

@@ -6,6 +6,7 @@ mod copies;
 mod failed_reads;
 mod failover;
 mod feeds;
+mod marks;
 mod progress;
 mod properties;
 mod protocol;

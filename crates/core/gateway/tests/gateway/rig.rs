@@ -111,6 +111,10 @@ pub struct Rig {
     /// Alice owns every account, and these are its agents.
     pub grants: Vec<GrantView>,
     pub fates: BTreeMap<(SenderId, Key), Fate>,
+    /// The serials of the attempts that have claimed their keys.
+    pub claims: BTreeSet<u32>,
+    /// Executors have run every block after this one.
+    pub traced_since: Height,
     /// What only a follower remembers.
     pub archived: BTreeMap<(SenderId, Key), Fate>,
     /// Nodes that have yet to get their archives back.
@@ -188,6 +192,8 @@ impl Rig {
             records: Vec::new(),
             grants: Vec::new(),
             fates: BTreeMap::new(),
+            claims: BTreeSet::new(),
+            traced_since: Height(0),
             archived: BTreeMap::new(),
             repairing: BTreeSet::new(),
             forgetful: BTreeSet::new(),
@@ -506,6 +512,14 @@ impl Rig {
             Message::Executor(ToExecutor::LookUp(keys)) => {
                 let notice = |(sender, key)| Notice { sender, key, fate: self.fate(node, sender, key) };
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
+            }
+            Message::Executor(ToExecutor::Trace(mut others)) => {
+                let claimed = others.extract_if(.., |it| self.claims.contains(&it.1)).collect();
+                others.retain(|(name, _)| self.fate(node, name.sender, name.key) != Fate::Unseen);
+                self.hear(
+                    node,
+                    ToGateway::Traced(peer::Traced { claimed, others, since: Some(self.traced_since) }),
+                );
             }
             Message::Executor(ToExecutor::Probe { sender, key }) => {
                 self.probes += 1;

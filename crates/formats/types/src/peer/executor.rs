@@ -127,6 +127,9 @@ pub enum ToExecutor {
     },
     /// Likewise, while the disk is nearly full: the logs keep the blocks from this number on, since the archive lacks some.
     InputAwaited(Option<u64>),
+    /// From a gateway, ahead of a look-up, once rules 5 are required: did these attempts claim their keys? Answered at once, with
+    /// [`super::ToGateway::Traced`].
+    Trace(Vec<super::Trace>),
 }
 
 impl ToExecutor {

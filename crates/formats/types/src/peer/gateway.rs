@@ -85,11 +85,24 @@ pub enum ToGateway {
     /// From a relay, in place of `Block`: a block with only the records of the topics in that edition.
     Cut(Block, super::Edition),
     /// Attempts, by serial, that found their keys taken. They come ahead of their notices, and only once rules 5 are required.
-    Duplicates(Vec<(OrderRef, u32)>),
+    Duplicates(Vec<Trace>),
     /// From an executor, ahead of a heartbeat: every node now knows these rules. It comes only from rules 5 on.
     Required(Rules),
     /// With each `Required` of an executor that serves, and on a change: whether the venue's disks are nearly full at this block.
     DisksFull(Height, bool),
+    Traced(Traced),
+}
+
+/// An attempt of the gateway's own: its key and its serial.
+pub type Trace = (OrderRef, u32);
+
+/// The answer to [`ToExecutor::Trace`](super::ToExecutor::Trace). It leaves out attempts whose keys are still free.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Traced {
+    pub claimed: Vec<Trace>,
+    /// These have not claimed their keys in any block after `since`, and never will.
+    pub others: Vec<Trace>,
+    pub since: Option<Height>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -145,6 +145,7 @@ impl<'a> Decider<'a> {
         }
         let outcome = Outcome { height: self.desk.height, effect };
         self.desk.keys.fill(opening, (name.sender, name.key), entry.content, outcome);
+        self.desk.queues.claimants.note_claim(plain.gateway(), plain.attempt());
         Some(deed)
     }
 
@@ -192,13 +193,14 @@ impl<'a> Decider<'a> {
         }
         if is_repeat {
             let fate = self.desk.note_repeat(&routed);
-            self.desk.queues.note_duplicate(&routed, fate);
+            self.desk.queues.claimants.note_duplicate(&routed, fate);
             return self.end(Ending::Repeated(fate));
         }
 
         let claimed =
             self.desk.keys.claim(sender, key, entry.content, self.desk.clock.now(), self.desk.height);
         let (ticket, is_cancelled) = claimed.expect("the key is unseen");
+        self.desk.queues.claimants.note_claim(routed.gateway, routed.attempt);
         let early = is_absent.then(|| self.desk.cancel_own(name, plain.named(), entry.is_owner));
         old.inspect(|_| self.rows.take(named, &mut self.piece.moves));
         let has_replaced = old.is_some() && plain.kind == PlainKind::Replace;

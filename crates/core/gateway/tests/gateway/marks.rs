@@ -1,0 +1,108 @@
+//! Once rules 5 are required, just the copy that ran lacks the mark `duplicate`.
+
+use tidewater_types::block::OrderRef;
+use tidewater_types::client::Verdict;
+use tidewater_types::peer::{Notice, ToGateway};
+use tidewater_types::seal::Rules;
+use tidewater_types::*;
+
+use crate::rig::*;
+
+fn finalized() -> Rig {
+    let mut rig = Rig::new();
+    rig.hear(executor(0), ToGateway::Required(Rules::V5));
+    rig
+}
+
+fn finals(rig: &mut Rig) -> Vec<(u32, Verdict)> {
+    rig.run_ms(3);
+    rig.verdicts().into_iter().filter(|it| it.1 != Verdict::Ack).collect()
+}
+
+fn pass_over(rig: &mut Rig, entry: &Entry, serial: u32) {
+    rig.hear(executor(0), ToGateway::Duplicates(vec![(OrderRef { sender: ALICE, key: entry.key }, serial)]));
+}
+
+/// A cancel that has gone to two workers, with the serial of each attempt.
+fn hedged(rig: &mut Rig) -> (Entry, [u32; 2]) {
+    rig.committing = true;
+    let entry = rig.submit_cancel(1);
+    let first = rig.submission().1.serial;
+    rig.faults.insert(worker(0), Fault::Silent);
+    rig.run_ms(80);
+    (entry, [first, rig.submission().1.serial])
+}
+
+#[test]
+fn a_notice_of_a_lone_copy_needs_no_trace() {
+    let mut rig = finalized();
+    let entry = rig.submit_cancel(1);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn a_copy_whose_twins_outcome_overtakes_it_is_marked() {
+    let mut rig = finalized();
+    let entry = rig.submit_cancel(1);
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    rig.hear(
+        executor(0),
+        ToGateway::Fates(vec![Notice { sender: ALICE, key: entry.key, fate: ran(&entry) }]),
+    );
+    assert_eq!(finals(&mut rig), [(1, outcome(true))]);
+}
+
+#[test]
+fn a_hedged_copy_is_marked_unless_one_of_its_attempts_ran() {
+    for has_run in [false, true] {
+        let mut rig = finalized();
+        let (entry, [first, second]) = hedged(&mut rig);
+        rig.claims.extend(has_run.then_some(first));
+        pass_over(&mut rig, &entry, second);
+        rig.notify(&entry, ran(&entry));
+        assert_eq!(finals(&mut rig), [(1, outcome(!has_run))]);
+    }
+}
+
+#[test]
+fn the_next_executor_knows_whether_a_copy_ran_unless_it_has_skipped_its_block() {
+    for (has_run, has_skipped) in [(false, false), (true, false), (false, true)] {
+        let mut rig = finalized();
+        let entry = rig.submit_order(1);
+        let serial = rig.submission().1.serial;
+        rig.claims.extend(has_run.then_some(serial));
+        rig.traced_since = rig.height().plus(has_skipped.into());
+        rig.fates.insert((ALICE, entry.key), ran(&entry));
+        rig.faults.insert(executor(0), Fault::Down);
+        rig.run_ms(20);
+        // The look-up brought the trace with it, so there is no `Ack` to wait behind.
+        assert_eq!(rig.verdicts(), [(1, outcome(!has_run && !has_skipped))]);
+    }
+}
+
+#[test]
+fn of_two_copies_at_one_gateway_it_is_the_one_that_ran() {
+    for winner in [0, 1] {
+        let mut rig = finalized();
+        let entry = rig.submit_order(0);
+        rig.submit(1, &entry);
+        rig.claims.insert(rig.submissions[winner as usize].1.serial);
+        rig.notify(&entry, ran(&entry));
+        assert_eq!(finals(&mut rig), [0, 1].map(|id| (id, outcome(id != winner))));
+    }
+}
+
+#[test]
+fn a_retry_is_marked_if_a_copy_that_was_given_up_ran() {
+    let mut rig = finalized();
+    let entry = rig.submit_order(1);
+    let serial = rig.submission().1.serial;
+    rig.run_ms(6_000);
+    assert_eq!(rig.verdicts(), [(1, Verdict::InDoubt)]);
+    assert_eq!(rig.metric("gateway_pending_copies"), 0.0);
+    rig.submit(2, &entry);
+    rig.claims.insert(serial);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(finals(&mut rig), [(2, outcome(true))]);
+}
