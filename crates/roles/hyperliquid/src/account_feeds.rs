@@ -47,8 +47,8 @@ pub struct Follower {
     private: Private,
     account: Account,
     /// The last block that has been sent.
-    height: Height,
-    snapshot: Option<Utf8Bytes>,
+    pub height: Height,
+    pub snapshot: Option<Utf8Bytes>,
     open: Open,
     gap: Gap,
     /// After the last fill that has been sent, once that is known.
@@ -65,8 +65,9 @@ struct Gap {
 }
 
 impl Private {
-    /// The channel begins after block `height`.
-    pub async fn start(self, account: Account, height: Height) -> Result<Follower> {
+    /// The channel begins after block `height`, the gateway's newest at `time`. Its client may have been told of later fills
+    /// elsewhere by then, so those are in the snapshot too.
+    pub async fn start(self, account: Account, mut height: Height, time: UnixMillis) -> Result<Follower> {
         let (mut open, mut snapshot) = (Open::default(), None);
         let mut gap = Gap { after: height, ..Gap::default() };
         account.link.channel.catch_up(height).await?;
@@ -79,6 +80,8 @@ impl Private {
             }
             Self::Fills => {
                 let Page { rows: mut fills, incomplete, .. } = account.recent_fills().await?;
+                let earlier = fills.iter().filter(|row| row.time < time);
+                height = earlier.map(|row| row.cursor.height).fold(height, Height::max);
                 fills.retain(|row| row.cursor.height <= height);
                 fills.reverse();
                 let fills = account.show_fills(fills).await?;

@@ -13,6 +13,7 @@ use tidewater_types::client::{Topic, Update};
 use tidewater_types::query::market::{COUNTED_LEVELS, Depth};
 use tidewater_types::{Height, MarketId, Side, UnixMillis};
 use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -43,18 +44,33 @@ pub enum Public {
     Mids,
 }
 
+/// A message, and for a book the newest block that it is known to reflect.
+#[derive(Clone)]
+struct Post(Utf8Bytes, Option<Height>);
+
 /// Where a channel's task puts its messages.
 struct Board {
     /// For a newcomer. Each message of a channel other than trades replaces the one before.
-    newest: Mutex<Option<Utf8Bytes>>,
-    messages: broadcast::Sender<Utf8Bytes>,
+    newest: Mutex<Option<Post>>,
+    messages: broadcast::Sender<Post>,
+    /// The newest block that a newcomer's first book must reflect.
+    wanted: watch::Sender<Height>,
 }
 
 impl Board {
-    fn replace(&self, channel: &str, data: &impl Serialize) {
+    fn replace(&self, channel: &str, data: &impl Serialize, as_of: Option<Height>) {
         let (text, mut newest) = (message(channel, data), lock(&self.newest));
-        if newest.as_ref() != Some(&text) {
-            _ = self.messages.send(newest.insert(text).clone());
+        if newest.as_ref().is_none_or(|Post(old, _)| *old != text) {
+            _ = self.messages.send(newest.insert(Post(text, as_of)).clone());
+        }
+    }
+
+    /// The book is still the same at this block, which a newcomer may be waiting to hear.
+    fn confirm(&self, height: Height) {
+        if let Some(post) = &mut *lock(&self.newest)
+            && post.1.replace(height) < Some(*self.wanted.borrow())
+        {
+            _ = self.messages.send(post.clone());
         }
     }
 }
@@ -87,7 +103,7 @@ impl Hub {
 }
 
 /// Sends the channel to one subscriber, who is given only the newest state if it reads slowly. The trades are sent
-/// from block `from`, if this is their first subscriber.
+/// from block `from`, if this is their first subscriber. A book is sent only once it reflects that block.
 pub fn follow(
     service: &Arc<Service>,
     coins: Arc<Coins>,
@@ -100,7 +116,7 @@ pub fn follow(
     let name = (coins.units, public.clone());
     let source = sources.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
         let messages = broadcast::Sender::new(if is_series { MESSAGES_KEPT } else { 1 });
-        let board = Arc::new(Board { newest: Mutex::default(), messages });
+        let board = Arc::new(Board { newest: Mutex::default(), messages, wanted: watch::Sender::default() });
         let task = tokio::spawn(publish(service.clone(), coins, public, from, board.clone()));
         let source = Arc::new(Source(board, task.abort_handle()));
         sources.insert(name, Arc::downgrade(&source));
@@ -110,14 +126,18 @@ pub fn follow(
         let newest = lock(&source.0.newest);
         (newest.clone(), source.0.messages.subscribe())
     };
+    let least = from.unwrap_or_default();
+    source.0.wanted.send_modify(|wanted| *wanted = least.max(*wanted));
     async move {
-        let _source = source;
+        let (_source, mut sent) = (source, None);
         loop {
-            if let Some(text) = next.take() {
-                out.send(text).await;
+            if let Some(Post(text, as_of)) = next.take()
+                && as_of.is_none_or(|height| height >= least && sent.as_ref() != Some(&text))
+            {
+                out.send(sent.insert(text).clone()).await;
             }
             match messages.recv().await {
-                Ok(text) => next = Some(text),
+                Ok(post) => next = Some(post),
                 Err(RecvError::Lagged(_)) if !is_series => {}
                 Err(_) => {
                     return Failure::declined(
@@ -151,12 +171,13 @@ async fn publish(
             (next, since) = (None, None);
         }
         *lock(&board.newest) = None;
-        _ = board.messages.send(error(&failure));
+        _ = board.messages.send(Post(error(&failure), None));
         sleep(RESUME_AFTER).await;
     }
 }
 
-/// The feed says when the book has changed. It does not count orders, so the book itself is then read.
+/// The feed says when the book has changed. It does not count orders, so the book itself is then read. So it is for a
+/// newcomer, which may know of blocks that the feed has yet to bring.
 async fn book(
     service: &Service,
     coins: &Coins,
@@ -168,6 +189,7 @@ async fn book(
     let mut feed = Feed::open(&service.bridge, None, Topic::Book(coin.id), None).await?;
     let (most, mut channel) = (if best_only { 1 } else { COUNTED_LEVELS }, None);
     let (mut shown, mut turn): (Option<Depth>, _) = (None, Instant::now());
+    let (mut wanted, mut read) = (board.wanted.subscribe(), Height(0));
     loop {
         let is_shown = |side, price| {
             let Some(Depth { bids, asks, .. }) = &shown else { return true };
@@ -180,7 +202,10 @@ async fn book(
             Update::Levels(levels) => levels.iter().any(|&(side, price, _)| is_shown(side, price)).into(),
             _ => 1,
         };
-        let (heights, 1..) = feed.next_run(matters).await? else { continue };
+        let least = tokio::select! {
+            run = feed.next_run(matters) => if let (heights, 1..) = run? { read.max(*heights.end()) } else { continue },
+            _ = wanted.wait_for(|&wanted| wanted > read), if shown.is_some() => read,
+        };
         let mut depth = loop {
             turn = service.feeds.turn_from(turn + CHANNEL_READS_EVERY);
             sleep_until(turn).await;
@@ -190,13 +215,15 @@ async fn book(
             };
             match data.depth(coin.id).await {
                 Err(failure) if failure.status == StatusCode::TOO_MANY_REQUESTS => {}
-                Ok(depth) if depth.height < *heights.end() => {}
+                Ok(depth) if depth.height < least => {}
                 depth => break depth?,
             }
         };
+        read = depth.height;
         depth.bids.truncate(most);
         depth.asks.truncate(most);
         if shown.as_ref().is_some_and(|shown| (&shown.bids, &shown.asks) == (&depth.bids, &depth.asks)) {
+            board.confirm(read);
             continue;
         }
         let (depth, time) = (shown.insert(depth), feed.now());
@@ -205,9 +232,10 @@ async fn book(
             board.replace(
                 "bbo",
                 &json!({ "coin": coin.name, "time": time, "height": depth.height, "bbo": best }),
+                Some(read),
             );
         } else {
-            board.replace("l2Book", &coin.book(time, depth));
+            board.replace("l2Book", &coin.book(time, depth), Some(read));
         }
     }
 }
@@ -230,7 +258,7 @@ async fn trades(
             let channel = usable(service, &mut channel).await?;
             let rows = all_of_blocks(&heights, count, |span| channel.trades(coin.id, span)).await?;
             let trades: Vec<_> = rows.iter().map(|row| coin.public_trade(row)).collect();
-            _ = board.messages.send(message("trades", &trades));
+            _ = board.messages.send(Post(message("trades", &trades), None));
         }
         *next = Some(Height(heights.end().0 + 1));
     }
@@ -263,17 +291,18 @@ async fn poll(
                 board.replace(
                     "activeAssetCtx",
                     &json!({ "coin": coin.name, "ctx": data.context(coin).await? }),
+                    None,
                 );
             }
             Public::Candle(market, interval) => {
                 // The last reading may have been ahead of a clock that runs slow.
                 let from = since.insert(since.map_or(channel.now(), |since| since.min(channel.now())));
                 for candle in data.candles(&coins.of(*market)?.name, interval, (Some(*from), None)).await? {
-                    board.replace("candle", &candle);
+                    board.replace("candle", &candle, None);
                     *from = candle["t"].as_u64().unwrap_or(*from);
                 }
             }
-            _ => board.replace("allMids", &json!({ "mids": data.mids().await? })),
+            _ => board.replace("allMids", &json!({ "mids": data.mids().await? }), None),
         }
         sleep(POLL_EVERY).await;
     }

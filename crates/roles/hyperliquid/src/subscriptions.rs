@@ -7,14 +7,15 @@ use futures_util::future::BoxFuture;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewater_bridge::Bridge;
-use tidewater_types::Height;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::{Height, UnixMillis};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::Address;
 use crate::account_feeds::Private;
-use crate::channel::connect;
+use crate::channel::{connect, unpack};
 use crate::failure::{Failure, Result};
 use crate::http::Caller;
 use crate::info::Options;
@@ -90,6 +91,8 @@ pub struct Change {
     asked: Value,
     /// The gateway's newest block when it was read. The channel begins after that, however long it takes to set up.
     height: Option<Height>,
+    /// The venue's time then.
+    time: UnixMillis,
 }
 
 /// Clients tell by these words and the JSON which subscription an error is of.
@@ -112,8 +115,8 @@ impl Change {
             Ok(Subscription::deserialize(&asked)?)
         };
         let subscription = read().map_err(|failure| refusal(&asked, failure))?;
-        let height = connect(bridge, None).await.ok().and_then(|it| it.height);
-        Ok(Self { is_start, subscription, asked, height })
+        let (height, time) = connect(bridge, None).await.map_or((None, 0), |it| (it.height, it.time));
+        Ok(Self { is_start, subscription, asked, height, time })
     }
 }
 
@@ -153,7 +156,8 @@ impl Subscriptions {
         }
     }
 
-    async fn make(&mut self, Change { is_start, subscription, asked, height }: &Change) -> Result<()> {
+    async fn make(&mut self, change: &Change) -> Result<()> {
+        let Change { is_start, subscription, asked, .. } = change;
         let name = self.resolve(subscription).await.map_err(|failure| refusal(asked, failure))?;
         let confirm =
             |method| message("subscriptionResponse", &json!({ "method": method, "subscription": asked }));
@@ -173,7 +177,7 @@ impl Subscriptions {
                 Failure::declined(format!("this connection may have {most} subscriptions")),
             ));
         }
-        let follower = self.follower(&name, *height).await.map_err(|failure| refusal(asked, failure))?;
+        let follower = self.follower(&name, change).await.map_err(|failure| refusal(asked, failure))?;
         self.out.send(confirm("subscribe")).await;
         self.followed.insert(name, self.followers.spawn(follower));
         Ok(())
@@ -206,12 +210,24 @@ impl Subscriptions {
         })
     }
 
-    async fn follower(&self, name: &Name, height: Option<Height>) -> Result<BoxFuture<'static, Failure>> {
+    async fn follower(
+        &self,
+        name: &Name,
+        &Change { height, time, .. }: &Change,
+    ) -> Result<BoxFuture<'static, Failure>> {
         let (service, out) = (&self.caller.service, self.out.clone());
         Ok(match *name {
             Name::Public(ref public) => {
-                let coins =
-                    self.caller.markets().coins_with(&*self.caller.channel().await?, |_| true).await?;
+                let channel = self.caller.channel().await?;
+                let coins = self.caller.markets().coins_with(&channel, |_| true).await?;
+                // All that this client may have been told anywhere is in that block, or in the one that is open.
+                let height = match public {
+                    Public::Book(_) | Public::Best(_) => {
+                        let header = channel.query_patiently(Query::Header { height: None }).await?;
+                        Some(unpack!(header, Answer::Header(it) => it.height))
+                    }
+                    _ => height,
+                };
                 let from = height.map(|height| Height(height.0 + 1));
                 Box::pin(market_feeds::follow(service, coins, public.clone(), from, out))
             }
@@ -223,7 +239,7 @@ impl Subscriptions {
                 let account = self.caller.account(user).await?;
                 // It also fails for a link that has lost its grant.
                 let present = account.view().await?.height;
-                let follower = private.start(account, height.unwrap_or(present)).await?;
+                let follower = private.start(account, height.unwrap_or(present), time).await?;
                 Box::pin(follower.follow(self.caller.clone(), out))
             }
         })

@@ -6,6 +6,7 @@ mod order_updates;
 mod positions;
 mod reads;
 mod reused_cloids;
+mod snapshots;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,14 +17,14 @@ use serde_json::Value;
 use tidewater_bridge::{Bridge, Event};
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::{BlockHeader, OrderRef};
-use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{
     Cursor, FullOrder, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
-use tidewater_types::query::{Answer, FullMarket, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::query::{Answer, BookView, FullMarket, MarketView, OpenOrder, Query, QueryError};
 use tidewater_types::seal::Rules;
 use tidewater_types::stops::{Trigger, WaitingStop};
 use tidewater_types::venue::{Identity, MarketSpec};
@@ -104,6 +105,11 @@ fn with_outage_after(
                     Event::SubmittedForLink { id, entry, .. } => {
                         let Some(said) = reply(Request::Submit { id, entry }) else { return };
                         said
+                    }
+                    // A book's feed begins, and then has no news.
+                    Event::Request(Request::Subscribe { id, topic: Topic::Book(market), .. }) => {
+                        let view = BookView { height, market, bids: Vec::new(), asks: Vec::new() };
+                        Reply::Feed { id, height, update: Update::BookSnapshot(view) }
                     }
                     Event::Request(request @ Request::Query { .. }) => {
                         let Some(said) = reply(request) else { return };
@@ -543,6 +549,17 @@ async fn an_order_in_doubt_is_not_unknown_by_its_cloid() {
     assert!(is_unknown(&account, cloid(1)).await);
     // At another gateway, which has yet to see the block in which it may have run.
     assert!(!is_unknown(&doubting(START - 1, Vec::new()).await, cloid(1)).await);
+}
+
+/// To the other gateway it is a cloid that was never sent, which ccxt must hear of before this order's time is up.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: it is called unknown")]
+async fn known_issue_an_unanswered_order_is_not_unknown_at_another_gateway() {
+    let (account, elsewhere) =
+        (doubting(START, vec![Verdict::InDoubt]).await, doubting(START, Vec::new()).await);
+    assert!(timeout(Duration::from_secs(1), place_with_cloid(&account, None)).await.is_err());
+    assert!(!is_unknown(&account, cloid(1)).await);
+    assert!(!is_unknown(&elsewhere, cloid(1)).await, "known issue: it is called unknown");
 }
 
 #[tokio::test(start_paused = true)]
