@@ -42,3 +42,5 @@
 | A Hyperliquid client that hung up got its entry without its stop | [hang-up-left-half-a-request](hang-up-left-half-a-request.md) |
 | A new subscription over the limit could wait for ever, and say nothing | [new-subscription-waited-at-the-limit](new-subscription-waited-at-the-limit.md) |
 | `place --within-ms` was spent before the order was sent | [deadline-ran-during-a-query](deadline-ran-during-a-query.md) |
+| With every relay lost, a subscriber kept changing its second gateway | [spare-changed-while-no-gateway-could-read](spare-changed-while-no-gateway-could-read.md) |
+| After an outage, a subscription over the limit still waited for ever | [subscription-waited-at-the-limit-after-an-outage](subscription-waited-at-the-limit-after-an-outage.md) |

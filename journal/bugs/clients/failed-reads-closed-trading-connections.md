@@ -6,6 +6,6 @@
   client backed off with no connection.
 - **Fix:** The read is tried at the other gateway. The one that carries messages is left only if the other serves its
   feed. A spare that fails too makes way for a third.
-- **Cost:** While no gateway can serve a feed, the spare keeps changing.
+- **Cost:** While no gateway can serve a feed, the spare [kept changing](spare-changed-while-no-gateway-could-read.md).
 - **Test:** `a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_it` and the test before it, in both SDKs'
   scripted tests.

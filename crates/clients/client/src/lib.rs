@@ -21,6 +21,7 @@ mod options;
 mod past;
 mod queries;
 mod resting;
+mod search;
 mod sender;
 mod session;
 mod subscription;

@@ -15,6 +15,7 @@ use crate::backoff::Backoff;
 use crate::clock::Clock;
 use crate::connection::Connection;
 use crate::resting::Resting;
+use crate::search::Search;
 use crate::told::Told;
 use crate::watch::Watch;
 use crate::{Error, Options};
@@ -75,6 +76,7 @@ pub struct Link {
     pub judgement: Mutex<Judgement>,
     /// Makes the keeper look at the judgement again.
     pub review: Notify,
+    search: Mutex<Search>,
     began: Instant,
 }
 
@@ -96,6 +98,7 @@ impl Link {
                 has_doubted: false,
             }),
             review: Notify::new(),
+            search: Mutex::default(),
             began: Instant::now(),
         }
     }
@@ -200,9 +203,11 @@ impl Link {
     }
 
     /// `connection` has called a read unavailable. It may lack only the store or its relays, so it keeps the client's
-    /// messages. A spare that cannot read either makes way for a third gateway.
+    /// messages. A spare that cannot read either may make way for a third gateway.
     pub fn could_not_read(&self, connection: &Arc<Connection>) {
-        if self.current(None).is_some_and(|current| !Arc::ptr_eq(&current, connection)) {
+        if self.current(None).is_some_and(|current| !Arc::ptr_eq(&current, connection))
+            && lock(&self.search).dismisses(connection, self.options.gateways.len())
+        {
             connection.unavailable.notify_one();
         }
         self.seek_other_than(connection);

@@ -1,6 +1,7 @@
 //! Streams that carry on from their cursor, at any gateway, with no gap or repeat.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::QueryError;
@@ -14,6 +15,9 @@ use crate::link::lock;
 use crate::told::open_after;
 use crate::{Error, Sender};
 
+/// A gateway closes a connection that has been silent for 300 s, and so frees its places.
+const LONGEST_HELD: Duration = Duration::from_secs(310);
+
 pub struct Subscription {
     sender: Sender,
     topic: Topic,
@@ -22,8 +26,9 @@ pub struct Subscription {
     feed: Option<Feed>,
     /// The connection that has just called it unavailable.
     failed: Option<Arc<Connection>>,
-    /// It has run, or has lost a connection, whose subscriptions may count against the limit for a while yet.
-    is_resuming: bool,
+    /// How long it waits at the limit, against which a lost connection's subscriptions may count for a while yet.
+    limit_wait: Duration,
+    at_limit_since: Option<Instant>,
     backoff: Backoff,
     /// Kept here, or a caller that keeps cancelling `next` would keep restarting the wait.
     resume_at: Instant,
@@ -44,7 +49,8 @@ impl Sender {
             cursor,
             feed: None,
             failed: None,
-            is_resuming: false,
+            limit_wait: Duration::ZERO,
+            at_limit_since: None,
             backoff: Backoff::new(),
             resume_at: Instant::now(),
         };
@@ -95,7 +101,10 @@ impl Subscription {
             };
             let reply = feed.replies.recv().await;
             let (link, failed) = (&self.sender.client().link, self.failed.take());
-            self.is_resuming |= failed.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &feed.connection));
+            if reply.is_none() || failed.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &feed.connection)) {
+                self.limit_wait = self.limit_wait.max(link.options.patience);
+            }
+            let at_limit_since = self.at_limit_since.take().unwrap_or_else(Instant::now);
             match reply {
                 Some(Reply::Feed { height, update, .. }) => {
                     // Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
@@ -110,7 +119,7 @@ impl Subscription {
                         lock(&link.told).note(&feed.connection, open_after(height));
                     }
                     self.cursor = Some(Height(height.0 + 1));
-                    (self.backoff, self.is_resuming) = (Backoff::new(), true);
+                    (self.backoff, self.limit_wait) = (Backoff::new(), LONGEST_HELD);
                     return Ok((height, update));
                 }
                 Some(Reply::FeedEnded { next, reason, .. }) => match reason {
@@ -123,10 +132,12 @@ impl Subscription {
                     QueryError::TooOld if matches!(self.topic, Topic::Book(_) | Topic::Depth(_)) => {
                         self.cursor = None
                     }
-                    QueryError::TooManySubscriptions if self.is_resuming => {}
+                    QueryError::TooManySubscriptions if at_limit_since.elapsed() < self.limit_wait => {
+                        self.at_limit_since = Some(at_limit_since)
+                    }
                     _ => return Err(reason.into()),
                 },
-                _ => self.is_resuming = true,
+                _ => {}
             }
             self.feed = None;
             self.resume_at = Instant::now() + self.backoff.next_wait();

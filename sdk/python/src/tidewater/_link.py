@@ -11,6 +11,7 @@ from ._keys import SigningKey
 from ._options import Options
 from ._pair import Pair
 from ._resting import Resting
+from ._search import Search
 from ._time import Backoff, Clock
 from ._told import Told
 from ._unanswered import Unanswered
@@ -47,6 +48,7 @@ class Link:
         self.review = asyncio.Event()
         """Makes the keeper look at the judgement again."""
         self.unanswered = Unanswered(self.pair)
+        self._search = Search(len(options.gateways))
         self._changed = asyncio.Event()
 
     def announce(self) -> None:
@@ -124,8 +126,8 @@ class Link:
 
     def could_not_read(self, connection: Connection) -> None:
         """It has called a read unavailable. It may lack only the store or its relays, so it keeps the
-        client's messages. A spare that cannot read either makes way for a third gateway."""
-        if self.current() not in (None, connection):
+        client's messages. A spare that cannot read either may make way for a third gateway."""
+        if self.current() not in (None, connection) and self._search.dismisses(connection):
             connection.unavailable.set()
         self.seek_other_than(connection)
 

@@ -17,6 +17,8 @@ from .views import Header
 
 U = TypeVar("U")
 _ReadHeader: TypeAlias = Callable[[int | None], Awaitable[Header]]
+# A gateway closes a connection that has been silent for 300 s, and so frees its places.
+_LONGEST_HELD_S = 310
 
 
 async def _present(link: Link, read_header: _ReadHeader) -> int:
@@ -52,8 +54,9 @@ class Subscription(Generic[U]):
         self._closed = False
         self._failed: Connection | None = None
         """The connection that has just called it unavailable."""
-        self._is_resuming = False
-        """It has run, or has lost a connection, whose subscriptions may still count against the limit."""
+        self._limit_wait_s = 0.0
+        """How long it waits at the limit, against which a lost connection's subscriptions may still count."""
+        self._at_limit_since_s: float | None = None
         # Kept here, or a caller that keeps cancelling its wait would keep restarting the back-off.
         self._backoff, self._resume_at_s = Backoff(), 0.0
 
@@ -92,8 +95,9 @@ class Subscription(Generic[U]):
             connection, _, feed = self._stream
             reply = await feed.get()
             failed, self._failed = self._failed, None
-            if not isinstance(reply, wire.FeedEnded) or failed not in (None, connection):
-                self._is_resuming = True
+            if reply is None or failed not in (None, connection):
+                self._limit_wait_s = max(self._limit_wait_s, self._link.options.patience_s)
+            at_limit_since_s, self._at_limit_since_s = self._at_limit_since_s or time.monotonic(), None
             if isinstance(reply, wire.Feed):
                 # Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
                 if failed and failed is self._link.current() and failed is not connection:
@@ -101,19 +105,20 @@ class Subscription(Generic[U]):
                 self._link.hear(connection, reply.height, is_sealed=True)
                 if isinstance(reply.update, Tickers):
                     self._link.hear(connection, reply.height + 1, is_sealed=False)
-                self.cursor, self._backoff = reply.height + 1, Backoff()
+                self.cursor, self._backoff, self._limit_wait_s = reply.height + 1, Backoff(), _LONGEST_HELD_S
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()
             self._resume_at_s = time.monotonic() + self._backoff.next_wait_s()
             if reply is not None:
-                self._heed(reply, connection)
+                self._heed(reply, connection, at_limit_since_s)
         raise StopAsyncIteration
 
-    def _heed(self, ended: wire.FeedEnded, connection: Connection) -> None:
+    def _heed(self, ended: wire.FeedEnded, connection: Connection, at_limit_since_s: float) -> None:
+        may_wait = time.monotonic() < at_limit_since_s + self._limit_wait_s
         if ended.error.code == "too_old" and self._is_book:
             self.cursor = None
-        elif ended.error.code == "too_many_subscriptions" and self._is_resuming:
-            pass
+        elif ended.error.code == "too_many_subscriptions" and may_wait:
+            self._at_limit_since_s = at_limit_since_s
         elif ended.error.code not in ("busy", "unavailable"):
             raise QueryFailed(ended.error)
         elif self.cursor is not None and ended.next is not None:

@@ -390,6 +390,25 @@ async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds
     assert (await update)[0] == 1
 
 
+async def test_a_new_subscription_waits_at_the_limit_only_for_the_clients_patience(venue: Venue) -> None:
+    sender, first = await venue.login(gateways=venue.options.gateways[:1], patience_s=5)
+    update = asyncio.ensure_future(anext(await sender.watch_trades("A", 1)))
+    first.socket.transport.abort()
+    peer, error = await venue.peers.get(), {"code": "too_many_subscriptions", "message": "too many"}
+
+    async def refuse() -> None:
+        # The waits between so many tries come to over twice its patience.
+        for _ in range(30):
+            await peer.reply("feed_ended", id=(await peer.request("subscribe"))["id"], next=1, error=error)
+
+    refusing = asyncio.create_task(refuse())
+    await asyncio.wait([update, refusing], return_when=asyncio.FIRST_COMPLETED)
+    assert not refusing.done(), "it asks again, and its caller is told nothing"
+    refusing.cancel()
+    with pytest.raises(tw.QueryFailed, match="too many"):
+        await update
+
+
 async def test_a_ladder_does_not_wait_behind_a_throttled_order(venue: Venue) -> None:
     sender, peer = await venue.login()
     quote = tw.Quote(tw.actions.Ladder(0, "A", [tw.actions.Slot(Decimal(1), Decimal(1))], []))

@@ -125,6 +125,20 @@ async def test_a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_
         reading.cancel()
 
 
+async def test_a_feed_that_no_gateway_serves_stops_changing_connections(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, *peers = await venue.login_at_both()
+        reading = asyncio.ensure_future(anext(await sender.watch_trades("A", HEIGHT)))
+        refusals = 0
+        while refusals < 9:
+            peer = await venue.next_asked(peers)
+            if (request := peer.requests.get_nowait())["type"] == "subscribe":
+                await peer.reply("feed_ended", id=request["id"], next=None, error=UNAVAILABLE)
+                refusals += 1
+        reading.cancel()
+        assert len(peers) <= 3
+
+
 async def test_an_answer_is_kept_while_the_query_that_dates_it_is_called_busy(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, peer = await venue.login_alone()

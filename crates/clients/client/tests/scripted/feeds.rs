@@ -108,6 +108,27 @@ async fn a_subscription_waits_for_the_place_that_its_lost_connection_holds() {
 }
 
 #[tokio::test]
+async fn a_new_subscription_waits_at_the_limit_only_for_the_clients_patience() {
+    let mut venue = Venue::of(1, 0).await;
+    venue.options.patience = Duration::from_secs(3);
+    let (sender, first) = venue.login().await;
+    let mut trades = sender.subscribe(TRADES, Some(HEIGHT)).await.unwrap();
+    first.hang_up().await;
+    let script = async {
+        let mut peer = venue.accept().await;
+        // The waits between so many tries come to over twice its patience.
+        for _ in 0..20 {
+            let (id, reason) = (subscribed(&mut peer).await.0, QueryError::TooManySubscriptions);
+            peer.reply(Reply::FeedEnded { id, next: HEIGHT, reason });
+        }
+    };
+    tokio::select! {
+        update = trades.next() => assert_eq!(update, Err(QueryError::TooManySubscriptions.into())),
+        () = script => panic!("it asks again, and its caller is told nothing"),
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_is_not_left_while_an_update_is_arriving() {
     let mut venue = Venue::new(0).await;
     let (sender, mut first, mut second) = resting(&mut venue).await;

@@ -118,6 +118,24 @@ async fn a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_it() {
 }
 
 #[tokio::test]
+async fn a_feed_that_no_gateway_serves_is_tried_at_each_and_then_changes_no_connection() {
+    let mut venue = Venue::of(4, 0).await;
+    let (sender, first, second) = resting(&mut venue).await;
+    second.pinged().await;
+    let mut trades = sender.subscribe(TRADES, Some(HEIGHT)).await.unwrap();
+    tokio::spawn(async move { trades.next().await });
+    let mut peers = vec![first, second];
+    for _ in 0..12 {
+        if let (peer, Request::Subscribe { id, .. }) = venue.request_at_any(&mut peers).await {
+            peer.reply(Reply::FeedEnded { id, next: Height(0), reason: QueryError::Unavailable });
+        }
+    }
+    let mut dialled = Vec::from_iter(peers.iter().map(|peer| peer.gateway));
+    dialled.sort_unstable();
+    assert_eq!(dialled, [0, 1, 2, 3]);
+}
+
+#[tokio::test]
 async fn an_answer_is_kept_while_the_query_that_dates_it_is_called_busy() {
     let (sender, mut peer) = Venue::of(1, 0).await.login().await;
     peer.is_busy.store(true, Relaxed);
