@@ -8,8 +8,9 @@
 **Cause.** A new connection's queries wait for all that ran before it, but these two went round that. The fills were cut back to the
 gateway's newest block. And a newcomer to a book was given the message that its other subscribers had had last.
 
-**Fix.** The snapshot keeps every fill of a block from before the subscription, by the venue's clock. Later ones stay news, since clients
-ignore snapshots. A newcomer to a book asks for the newest block, and is given the shared book once that reflects the next.
+**Fix.** The snapshot keeps every fill of a block from before the subscription. Later ones stay news, since clients
+ignore snapshots. The gateway's own reading of the venue's clock did not do for that: it was 80 ms late, and 10 of 10 still failed. So the host's
+clock corrects it by up to 250 ms. If that is slow, the fill comes in the next message, as before. A newcomer to a book asks for the newest block, and is given the shared book once that reflects the next.
 
 **Cost.** A subscription to a book takes a query and about a block longer, and makes its channel read the book again. `allMids`,
 `activeAssetCtx` and `candle` are still read twice a second, whoever joins.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::time::SystemTime;
 
 use futures_util::future::BoxFuture;
 use serde::Deserialize;
@@ -30,6 +31,8 @@ pub const MAX_SUBSCRIPTIONS: usize = 1024;
 const MAX_PUBLIC_SUBSCRIPTIONS: usize = 128;
 /// Of a subscription's JSON, which is kept while it waits.
 const MAX_BYTES: usize = 1024;
+/// No two regions are further apart, one way.
+const FURTHEST_MS: u64 = 250;
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase")]
@@ -105,6 +108,12 @@ fn refusal(asked: &Value, failure: Failure) -> Failure {
     Failure::new(failure.status, format!("Invalid subscription {asked}: {why}"))
 }
 
+/// A gateway's `clock` is late by its distance from the leader. This host's makes up for that, as far as it can be right.
+fn present(clock: UnixMillis) -> UnixMillis {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
+    wall.clamp(clock, clock + FURTHEST_MS)
+}
+
 impl Change {
     pub async fn new(bridge: &Bridge, is_start: bool, asked: Value) -> Result<Self> {
         if asked.to_string().len() > MAX_BYTES {
@@ -115,7 +124,7 @@ impl Change {
             Ok(Subscription::deserialize(&asked)?)
         };
         let subscription = read().map_err(|failure| refusal(&asked, failure))?;
-        let (height, time) = connect(bridge, None).await.map_or((None, 0), |it| (it.height, it.time));
+        let (height, time) = connect(bridge, None).await.map_or((None, 0), |it| (it.height, present(it.time)));
         Ok(Self { is_start, subscription, asked, height, time })
     }
 }
