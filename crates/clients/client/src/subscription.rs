@@ -1,8 +1,10 @@
 //! Streams that carry on from their cursor, at any gateway, with no gap or repeat.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::QueryError;
 use tidewater_types::{Height, UnixMillis};
@@ -24,6 +26,8 @@ pub struct Subscription {
     /// The first block not delivered yet. `None` while a book waits for its snapshot.
     cursor: Option<Height>,
     feed: Option<Feed>,
+    /// It may take a round trip, which is longer than some callers wait at a time. The lock only keeps this type `Sync`.
+    opening: Mutex<Option<BoxFuture<'static, Opened>>>,
     /// The connection that has just called it unavailable.
     failed: Option<Arc<Connection>>,
     /// How long it waits at the limit, against which a lost connection's subscriptions may count for a while yet.
@@ -48,13 +52,14 @@ impl Sender {
             topic,
             cursor,
             feed: None,
+            opening: Mutex::default(),
             failed: None,
             limit_wait: Duration::ZERO,
             at_limit_since: None,
             backoff: Backoff::new(),
             resume_at: Instant::now(),
         };
-        subscription.feed = self.client().link.patiently(async { Ok(subscription.open().await) }).await?;
+        self.client().link.patiently(subscription.open().map(Ok)).await?;
         Ok(subscription)
     }
 
@@ -96,7 +101,7 @@ impl Subscription {
                 if Instant::now() < self.resume_at {
                     sleep_until(self.resume_at).await;
                 }
-                self.feed = self.open().await;
+                self.open().await;
                 continue;
             };
             let reply = feed.replies.recv().await;
@@ -144,23 +149,39 @@ impl Subscription {
         }
     }
 
-    async fn open(&mut self) -> Option<Feed> {
-        let (asker, topic, from) = (self.sender.id(), self.topic, self.cursor);
-        let client = self.sender.client();
-        let (told, mut backoff) = (lock(&client.link.told).clone(), Backoff::new());
-        loop {
-            let connection = match client.link.instead_of(self.failed.as_ref(), asker) {
-                Some(other) => other,
-                None => client.link.connection(Some(asker)).await,
-            };
-            // A snapshot is of the gateway's present, which must not be this client's past.
-            let due = if from.is_none() { told.due_from(&connection) } else { Height(0) };
-            match self.sender.catch_up(&connection, due).await {
-                Err(Setback::Passing) => {}
-                Err(Setback::Unavailable) => client.link.could_not_read(self.failed.insert(connection)),
-                _ => return connection.subscribe(|id| Request::Subscribe { id, asker, topic, from }),
-            }
-            backoff.wait().await;
+    /// Safe to cancel: the next call goes on where this one was.
+    async fn open(&mut self) {
+        let opening = self.opening.get_mut().expect("it is never locked").get_or_insert_with(|| {
+            Box::pin(open(self.sender.clone(), self.topic, self.cursor, self.failed.take()))
+        });
+        (self.feed, self.failed) = opening.await;
+        self.opening = Mutex::default();
+    }
+}
+
+/// A feed, and the last connection that called it unavailable.
+type Opened = (Option<Feed>, Option<Arc<Connection>>);
+
+async fn open(
+    sender: Sender,
+    topic: Topic,
+    from: Option<Height>,
+    mut failed: Option<Arc<Connection>>,
+) -> Opened {
+    let (asker, link) = (sender.id(), &sender.client().link);
+    let (told, mut backoff) = (lock(&link.told).clone(), Backoff::new());
+    loop {
+        let connection = match link.instead_of(failed.as_ref(), asker) {
+            Some(other) => other,
+            None => link.connection(Some(asker)).await,
+        };
+        // A snapshot is of the gateway's present, which must not be this client's past.
+        let due = if from.is_none() { told.due_from(&connection) } else { Height(0) };
+        match sender.catch_up(&connection, due).await {
+            Err(Setback::Passing) => {}
+            Err(Setback::Unavailable) => link.could_not_read(failed.insert(connection)),
+            _ => return (connection.subscribe(|id| Request::Subscribe { id, asker, topic, from }), failed),
         }
+        backoff.wait().await;
     }
 }

@@ -124,7 +124,8 @@ impl Change {
             Ok(Subscription::deserialize(&asked)?)
         };
         let subscription = read().map_err(|failure| refusal(&asked, failure))?;
-        let (height, time) = connect(bridge, None).await.map_or((None, 0), |it| (it.height, present(it.time)));
+        let (height, time) =
+            connect(bridge, None).await.map_or((None, 0), |it| (it.height, present(it.time)));
         Ok(Self { is_start, subscription, asked, height, time })
     }
 }

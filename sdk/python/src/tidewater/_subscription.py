@@ -51,6 +51,8 @@ class Subscription(Generic[U]):
         self._request = {"type": "subscribe", "sender": sender, "topic": topic}
         self._is_book = topic["type"] in ("book", "depth")
         self._stream: tuple[Connection, int, Feed] | None = None
+        self._opening: asyncio.Task[None] | None = None
+        """It may take a round trip, which is longer than some callers wait at a time."""
         self._closed = False
         self._failed: Connection | None = None
         """The connection that has just called it unavailable."""
@@ -74,6 +76,8 @@ class Subscription(Generic[U]):
 
     def close(self) -> None:
         self._closed = True
+        if self._opening:
+            self._opening.cancel()
         self._unsubscribe()
 
     def __enter__(self) -> Self:
@@ -87,10 +91,10 @@ class Subscription(Generic[U]):
 
     async def __anext__(self) -> tuple[int, U]:
         while not self._closed:
-            if self._stream is None:
+            if self._stream is None or self._opening:
                 if (wait_s := self._resume_at_s - time.monotonic()) > 0:
                     await asyncio.sleep(wait_s)
-                await self._subscribe()
+                await self._resume()
                 continue
             connection, _, feed = self._stream
             reply = await feed.get()
@@ -129,6 +133,17 @@ class Subscription(Generic[U]):
     def _could_not_read(self, connection: Connection) -> None:
         self._failed = connection
         self._link.could_not_read(connection)
+
+    async def _resume(self) -> None:
+        """Safe to cancel: the next call waits for the same attempt."""
+        if self._opening is None:
+            self._opening = asyncio.create_task(self._subscribe())
+            # Its caller may never come back for an error.
+            self._opening.add_done_callback(lambda it: it.cancelled() or it.exception())
+        await asyncio.wait([opening := self._opening])
+        self._opening = None
+        if not self._closed:
+            opening.result()
 
     async def _subscribe(self) -> None:
         # A snapshot is of the gateway's present, which must not be this client's past.

@@ -125,6 +125,21 @@ async def test_a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_
         reading.cancel()
 
 
+async def test_after_a_failover_a_book_is_asked_for_though_no_wait_lasts_a_round_trip(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, first, second = await venue.login_at_both()
+        second.height = HEIGHT + 1
+        book = await sender.watch_book("A")
+        await first.request("subscribe")
+        first.socket.transport.abort()
+        while second.requests.empty():
+            waiting = asyncio.ensure_future(anext(book))
+            await asyncio.sleep(0)
+            waiting.cancel()
+            await asyncio.sleep(0.005)
+        assert (await second.request("subscribe"))["from"] is None
+
+
 async def test_a_feed_that_no_gateway_serves_stops_changing_connections(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, *peers = await venue.login_at_both()

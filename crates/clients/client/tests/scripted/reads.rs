@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tidewater_client::Sender;
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::{Answer, QueryError};
@@ -81,6 +82,25 @@ async fn after_a_failover_a_snapshot_waits_for_the_block_of_an_outcome() {
     tokio::spawn(async move { sender.subscribe(Topic::Book(MarketId(0)), None).await?.next().await });
     is_asked_nothing_before(&mut second, DONE.height.0).await;
     assert_eq!(subscribed(&mut second).await.1, None);
+}
+
+#[tokio::test]
+async fn after_a_failover_a_book_is_asked_for_though_no_wait_for_it_lasts_a_round_trip() {
+    let (sender, mut first, mut second) = resting(&mut Venue::new(0).await).await;
+    second.height.store(DONE.height.0, Relaxed);
+    let mut book = sender.subscribe(Topic::Book(MarketId(0)), None).await.unwrap();
+    subscribed(&mut first).await;
+    first.hang_up().await;
+    let polling = async {
+        loop {
+            assert!(book.next().now_or_never().is_none());
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        asked = timeout(FOR_EVER, subscribed(&mut second)) => assert_eq!(asked.unwrap().1, None),
+        () = polling => {}
+    }
 }
 
 #[tokio::test]
