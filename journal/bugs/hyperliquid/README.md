@@ -84,3 +84,4 @@
 | Before `finalize`, a cancel ahead of the clock was rejected for good | [early-cancel-was-rejected-for-good](early-cancel-was-rejected-for-good.md) |
 | A read got 503 from a venue that was only slow | [slow-block-was-called-unavailable](slow-block-was-called-unavailable.md) |
 | A new socket's first fills and book lacked a trade that its client had confirmed | [first-snapshots-lacked-a-trade](first-snapshots-lacked-a-trade.md) |
+| `cancelByCloid` succeeded, and the pair's stop-loss still sold | [cancel-left-half-a-pair](cancel-left-half-a-pair.md) |

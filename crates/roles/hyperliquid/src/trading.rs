@@ -15,6 +15,7 @@ use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::stops::TriggerKind;
 use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -65,13 +66,23 @@ pub struct Trader<'a> {
     queries: Semaphore,
 }
 
-/// The link's resting orders, by label.
-type Labelled = HashMap<Label, Key>;
+/// The link's open orders, by label. Only a pair shares one.
+type Labelled = HashMap<Label, Vec<(Key, Option<TriggerKind>)>>;
 
 async fn labelled(account: &Account) -> Result<Labelled> {
     let resting = account.open_pages().await?.into_iter().flat_map(|(_, orders)| orders);
     let own = resting.filter(|it| it.name.sender == account.sender());
-    Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
+    let mut labelled = Labelled::new();
+    for (label, order) in own.filter_map(|it| Some((it.label?, it))) {
+        labelled.entry(label).or_default().push((order.name.key, order.trigger.map(|it| it.kind)));
+    }
+    Ok(labelled)
+}
+
+/// Of a pair, a modify means the order of its own kind. Otherwise it spares a stop-loss.
+fn to_replace(open: &[(Key, Option<TriggerKind>)], asked: &actions::Order) -> Option<Key> {
+    let kind = if let Kind::Trigger { tpsl, .. } = asked.kind { Some(tpsl.into()) } else { None };
+    open.iter().max_by_key(|it| (it.1 == kind, it.1 != Some(TriggerKind::Stop))).map(|it| it.0)
 }
 
 impl<'a> Trader<'a> {
@@ -247,12 +258,13 @@ impl<'a> Trader<'a> {
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
         let key = self.signed.keys.of_order(item, 0);
         self.order(asked)?;
-        let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
-            Some(old) => {
-                self.signed.claim_as(key, &self.forms(asked, Ties::replacing(old))?).await?.map(Some)
-            }
-            None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
-        };
+        let ran =
+            match self.open.get(&label).and_then(|open| to_replace(open, asked)).filter(|&old| old != key) {
+                Some(old) => {
+                    self.signed.claim_as(key, &self.forms(asked, Ties::replacing(old))?).await?.map(Some)
+                }
+                None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
+            };
         let ran = match ran {
             Some(ran) => ran,
             None => self.first_outcome(key, asked).await?,

@@ -34,6 +34,8 @@ fixes! {
     LiquidationRecordsMark,
     /// A stop is armed at once if an earlier order of its entry's chain has opened the position.
     MovedStopStaysArmed,
+    /// A link's order may have the label of its pair.
+    PairSharesLabel,
     /// A stop that was cancelled first leaves the order that it was to replace.
     RejectedStopReplacesNothing,
     /// An order that replaces a stop removes its resting pair, as firing does.

@@ -17,7 +17,7 @@ pub struct Ties {
     pub replaces: Option<Key>,
     pub entry: Option<Key>,
     pub pair: Option<Key>,
-    /// Its entry or its pair has its cloid, which only one order can have.
+    /// Its entry has its cloid, and keeps it. A cancel of that ends its exits too.
     pub shares_cloid: bool,
 }
 
@@ -33,6 +33,12 @@ pub enum Release {
     This,
     /// Release 0.4.0 rounded slippage up, and left no shared cloid out.
     Last,
+}
+
+impl From<Tpsl> for TriggerKind {
+    fn from(tpsl: Tpsl) -> Self {
+        if matches!(tpsl, Tpsl::Sl) { Self::Stop } else { Self::TakeProfit }
+    }
 }
 
 /// Clients give a market order's worst price. Some just repeat the trigger, and so get the most.
@@ -72,7 +78,7 @@ impl Trader<'_> {
             (order.time_in_force, order.price) =
                 (TimeInForce::Market, slippage_bps(order.side, price, order.price, release));
         }
-        let kind = if matches!(tpsl, Tpsl::Sl) { TriggerKind::Stop } else { TriggerKind::TakeProfit };
+        let kind = tpsl.into();
         let (Ties { replaces, entry, pair, shares_cloid }, whole_position) =
             (ties, order.reduce_only && order.size.0 == 0);
         let (trigger, label) = (

@@ -14,6 +14,7 @@ mod limit_is_kept;
 mod links_cancel_wins_tie;
 mod liquidation_records_mark;
 mod moved_stop_stays_armed;
+mod pair_shares_label;
 mod rejected_stop_replaces_nothing;
 mod replaced_stop_ends_pair;
 mod replacement_shares_label;
