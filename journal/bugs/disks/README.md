@@ -17,3 +17,4 @@
 | A nearly full archive with a gap could keep the logs from being pruned | [full-disk-kept-the-logs](full-disk-kept-the-logs.md) |
 | A primary whose writes hung grew by 12 MB a second, and was called ready | [hung-writes-went-unseen](hung-writes-went-unseen.md) |
 | A read that one node had held for a second went to no other | [held-read-went-no-further](held-read-went-no-further.md) |
+| Memory still grew without end beside a hung disk | [memory-grew-beside-a-hung-disk](memory-grew-beside-a-hung-disk.md) |

@@ -8,5 +8,5 @@
   To wait at once would stop a quiet venue whose archives all hang. A shorter time could take a starved disk at peak load for a hung one.
 - **Cost:** Such a replica's gateways move to another sooner.
 - **Left:** In the same test it then grew by 3 MB a second, to 425 MB. By reading, that is the cache of batches, which ends at 192 MiB.
-  Anchors also wait in memory for the log, with no limit.
+  Anchors also waited in memory for the log, [until a later fix](memory-grew-beside-a-hung-disk.md).
 - **Tests:** `a_node_whose_writes_hang_soon_waits_for_its_disk` and `a_primary_whose_writes_hang_is_not_ready`.

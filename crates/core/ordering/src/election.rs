@@ -6,7 +6,8 @@
 //! Anchors list the successors by their round trips, with the second in another region than the first. A
 //! successor must hear its supporters and be heard by them. One that has lately failed as leader, has a stuck
 //! worker, or has votes that nobody joined goes last. A leader hands over when another replica has been
-//! clearly better placed for 400 ms, or at once when one of its own workers is stuck, is stopping or hears no peers.
+//! clearly better placed for 400 ms, or at once when its disk hangs, or one of its own workers is stuck, is stopping or
+//! hears no peers.
 //! If four replicas have such trouble, only one that is stopping hands over at once.
 
 use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
@@ -154,6 +155,7 @@ impl Election {
         let deaf = now_us > self.awaited.1 + timers.absence_us + timers.round_trip_us;
         let backs_off = self.is_stopping
             || view.holdings.has_a_stopping_worker()
+            || view.chain.is_disk_hung(now_us)
             || self.resigned_us.is_some_and(|at_us| now_us < at_us + BACK_OFF * timers.silence_us)
             || self.skipped_us.is_some_and(|at_us| now_us < at_us + timers.silence_us);
         let handicaps =

@@ -247,7 +247,9 @@ impl Primary {
             self.promise(now_us, promising);
         }
         let term = self.view.chain.term();
-        if let Some(anchor) = heard.anchor.as_deref().filter(|anchor| anchor.id.term == term) {
+        let takes_anchors = self.takes_anchors(now_us);
+        if let Some(anchor) = heard.anchor.as_deref().filter(|anchor| takes_anchors && anchor.id.term == term)
+        {
             let proof = Proof { vertex: heard.link(), history };
             self.catch_up.offer(&mut self.view.chain, Arc::new(Anchor { proof, ..anchor.clone() }))?;
         }
@@ -262,6 +264,11 @@ impl Primary {
             self.hear_time(now_us, reading);
         }
         Ok(())
+    }
+
+    /// They would gather in memory for as long as the disk hangs. It fetches them afterwards, like one that was cut off.
+    fn takes_anchors(&self, now_us: Micros) -> bool {
+        !self.view.chain.is_disk_hung(now_us)
     }
 
     pub(crate) fn waited_us(&self, now_us: Micros) -> Micros {
@@ -523,9 +530,11 @@ impl Machine for Primary {
             adoption.ask(now_us, &self.view, out);
         }
         match &self.role {
-            Role::Following => self.catch_up.ask(now_us, &self.view, self.skippable(now_us), out),
+            Role::Following if self.takes_anchors(now_us) => {
+                self.catch_up.ask(now_us, &self.view, self.skippable(now_us), out)
+            }
             Role::Leading(leader) => wake_us = wake_us.min(leader.wake_us(now_us, &self.view)),
-            Role::HandingOver(_) => {}
+            Role::Following | Role::HandingOver(_) => {}
         }
         self.stand_in.ask(now_us, &self.view, out);
         let is_cut_off = self.view.peers.is_cut_off(now_us, self.view.stalls.woke_us());

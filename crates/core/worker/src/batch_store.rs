@@ -170,6 +170,11 @@ impl BatchStore {
         self.unsynced_bytes < UNSYNCED_BYTES && !self.log.is_full()
     }
 
+    /// Whether to write no more batches of its own either. They commit without this disk, so nothing else holds them back.
+    pub fn is_backed_up(&self) -> bool {
+        self.unsynced_bytes >= 2 * UNSYNCED_BYTES
+    }
+
     /// Stores a batch, or keeps it until those before it come. Returns whether it was new.
     pub fn store(&mut self, PackedBatch(batch): &PackedBatch) -> Result<bool, Halt> {
         let lane = self.lanes.entry(batch.lane).or_default();

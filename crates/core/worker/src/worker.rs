@@ -168,6 +168,9 @@ impl Worker {
             _ if self.has_had_holders.is_some() && self.awaits_peers() => {
                 Condition::Unavailable("links to three other workers of its shard")
             }
+            _ if self.batch_store.is_backed_up() => {
+                Condition::Unavailable("its log's disk, which does not keep up")
+            }
             Condition::Healthy | Condition::Slow(_) if !self.settings.are_known() => {
                 Condition::Unavailable("an executor that is caught up")
             }

@@ -412,6 +412,50 @@ fn a_disk_that_hangs_or_is_full_is_given_no_more_of_the_peers_batches() {
     }
 }
 
+/// Four peers' disks are enough to commit its own batches.
+#[test]
+fn a_worker_whose_disk_hangs_takes_only_so_much_from_gateways() {
+    let (disk, mut progress, mut random) = (FakeDisk::default(), first_committed(false), 1u128);
+    let mut worker = restarted_on(&disk);
+    tell(&mut worker, NodeId::Executor(ME), false);
+    let mut noise = || {
+        random = random.wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645).wrapping_add(1);
+        Key(random.to_be_bytes())
+    };
+    let mut takes_more = |turn: u64| {
+        let (now, mut out) = (Now { mono_us: NOW.mono_us + 10_000 * turn, ..NOW }, Outbox::default());
+        worker.handle_message(
+            now,
+            NodeId::Primary(ME),
+            ToWorker::Progress(progress.clone().into()).into(),
+            &mut out,
+        );
+        let prices = Action::Prices(
+            (0..2_000)
+                .map(|_| noise().as_u128() >> 64)
+                .map(|it| (MarketId(it as u16), Price((it >> 32) as u32)))
+                .collect(),
+        );
+        let decline =
+            submit_at(now, &mut worker, Entry { sender: SenderId::ORACLE, action: prices, ..cancel(turn) });
+        worker.poll(now, &mut out).unwrap();
+        for command in out.0 {
+            if let Command::Multicast(_, Message::Worker(ToWorker::Batch { batch: PackedBatch(batch), .. })) =
+                command
+            {
+                progress.lanes[batch.lane.kind as usize].committed = Some(batch.tip.seq);
+            }
+        }
+        assert!(matches!(decline, None | Some(Decline::Unavailable)), "{decline:?}");
+        decline.is_none()
+    };
+    let turns = (0..8_000).find(|&turn| !takes_more(turn)).expect("it takes them without end");
+    disk.settle();
+    assert!((32 << 20..72 << 20).contains(&disk.used_bytes()), "{}", disk.used_bytes());
+    takes_more(turns + 1);
+    assert!(takes_more(turns + 2));
+}
+
 #[test]
 fn a_batch_that_is_fetched_after_its_commit_makes_retries_duplicates_too() {
     let worker = &mut restarted_worker();

@@ -62,3 +62,23 @@ fn a_primary_whose_writes_hang_is_not_ready() {
         assert_eq!(waiting_for.is_some_and(|it| it.contains("its log's disk")), hangs);
     }
 }
+
+#[test]
+fn a_primary_whose_writes_hang_stops_gathering_anchors_and_catches_up_afterwards() {
+    let mut venue = Venue::running();
+    let at = venue.cast()[3];
+    let committed = |venue: &Venue| {
+        let metrics = venue.replicas[at].primary.status(venue.now()).metrics;
+        metrics.iter().find(|it| it.name == "committed_index").unwrap().value
+    };
+    venue.replicas[at].disk_hangs = true;
+    venue.run(10_500);
+    let (held, proposed) = (committed(&venue), venue.proposed.id);
+    venue.run(3_000);
+    assert!(venue.has_committed_since(proposed));
+    assert_eq!(committed(&venue), held);
+
+    let proposed = venue.proposed.id;
+    venue.replicas[at].disk_hangs = false;
+    venue.run_until(|venue| venue.replicas[at].primary.stored() >= proposed.index);
+}
