@@ -229,16 +229,21 @@ fn a_store_with_damaged_or_lost_files_gives_a_backup_and_never_passes_for_whole(
     assert_eq!(on_the_store(&format!("verify --from {whole}")).0, Some(0));
 }
 
-/// The epochs of restores that are each planned from a saved cluster file, with these words.
-fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N]) -> [u64; N] {
+/// The epochs of restores that are each planned from a saved cluster file, with these words. Unless it `is_one_folder`, the
+/// operator's folder is as it was too.
+fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N], is_one_folder: bool) -> [u64; N] {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     succeed(venue.folder_of(PRIMARY).path(), "backup ../../monday");
     venue.stop(|_| true);
     assert!(Command::new("cp").current_dir(&dir).args(["-r", "monday", "copy"]).status().unwrap().success());
     let (saved, mut marks) = (fs::read(dir.join("cluster.toml")).unwrap(), Vec::new());
-    let host = venue.folder_of(PRIMARY);
+    let (host, files) = (venue.folder_of(PRIMARY), files_in(&dir));
     restores.map(|words| {
+        let is_new = |file: &PathBuf| file.parent() == Some(&dir) && !files.contains(file);
+        for new in files_in(&dir).into_iter().filter(|it| !is_one_folder && is_new(it)) {
+            fs::remove_file(new).unwrap();
+        }
         fs::write(dir.join("cluster.toml"), &saved).unwrap();
         let refusal = fail(&dir, "restore copy");
         assert!(refusal.contains("has no store") && refusal.contains("--after-epoch"), "{refusal}");
@@ -261,7 +266,13 @@ fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N]) -> [u64; N] {
 fn old_copies_of_both_the_cluster_file_and_the_backup_are_restored_only_after_a_named_epoch() {
     let restores =
         ["restore monday --after-epoch 0", "restore monday --after-epoch 0", "restore copy --after-epoch 21"];
-    assert_eq!(epochs_from_a_saved_file(restores), [10, 20, 30]);
+    assert_eq!(epochs_from_a_saved_file(restores, false), [10, 20, 30]);
+}
+
+#[test]
+fn the_operators_folder_chooses_no_epoch_twice_though_it_is_given_old_copies_and_a_wrong_word() {
+    let restores = ["restore monday --after-epoch 0", "restore copy --after-epoch 0"];
+    assert_eq!(epochs_from_a_saved_file(restores, true), [10, 20]);
 }
 
 #[test]

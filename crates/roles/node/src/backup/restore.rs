@@ -19,7 +19,8 @@ use super::staging::Staged;
 use crate::data::{Data, get_name, set_name};
 use crate::marks::Marks;
 
-/// An empty file in a backup's folder names the last epoch that it began, which a saved cluster file may not know of.
+/// An empty file in a backup's folder, and one in the operator's, name the last epoch that each began. A saved cluster file may not
+/// know of it.
 const RESTORED_PREFIX: &str = ".restored-in-epoch-";
 
 pub struct Restored {
@@ -133,8 +134,16 @@ fn is_within(path: &Path, folder: &Path) -> bool {
 /// Records a new epoch in the operator's cluster file, and in those that are to be copied to the hosts.
 fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> Result<Restore> {
     let last = cluster.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
-    let noted = get_name(backup, RESTORED_PREFIX)?.and_then(|epoch| epoch.parse().ok()).map_or(last, Epoch);
-    let epoch = last.max(noted).max(known).max(source.epoch).after_restore();
+    let own = cluster.folder.path().join(".");
+    let noted = |folder: &Path| -> io::Result<Epoch> {
+        Ok(get_name(folder, RESTORED_PREFIX)?.and_then(|epoch| epoch.parse().ok()).map_or(last, Epoch))
+    };
+    let epoch = last.max(noted(&own)?).max(noted(backup)?).max(known).max(source.epoch).after_restore();
+    let note = |folder: &Path| {
+        set_name(folder, RESTORED_PREFIX, &epoch.to_string())
+            .and_then(|()| fs::File::open(folder)?.sync_all())
+    };
+    note(&own)?;
     let planned_ms = if has_run_here(cluster) { 0 } else { tidewater_net::now().wall_ms };
     let restore = Restore {
         epoch,
@@ -143,8 +152,7 @@ fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> 
     let cluster = ClusterFile { restore: Some(restore.clone()), ..cluster.clone() };
     cluster.save(&cluster.folder)?;
     // A backup may be read-only.
-    let _ = set_name(backup, RESTORED_PREFIX, &epoch.to_string())
-        .and_then(|()| fs::File::open(backup)?.sync_all());
+    let _ = note(backup);
     let hosts = cluster.nodes_by_host().into_keys().map(|host| cluster.folder.host(host));
     hosts.filter(|host| host.path().exists()).try_for_each(|host| cluster.save(&host))?;
     Ok(restore)
