@@ -39,7 +39,7 @@ The binary protocol's errors have no text, and 0.3.0's SDK fails on a new one. A
 again and repeat the query for ever. `EpochEnded` tells the operator to take back payments, and `NotFound` reads like
 "none yet". So a number gets `Forbidden` there, and the node logs the step to take. JSON and HTTP say it in the error.
 
-Fills' cursors have no tag, since they are trade ids. They cannot tell rivals apart.
+Fills' cursors have no tag, since they are trade ids. They [cannot tell rivals apart](bugs/history/rival-took-a-fills-cursor.md#why-the-rest-has-no-fix).
 
 ## Epochs
 
@@ -104,7 +104,7 @@ disks are the same in both cases, but for their times. So a rule must use times,
 | **Stay, if the own last commit is later than the other's beginning** | Chosen. It can only keep a node from following, so wrong clocks make nothing worse than a wait |
 
 An epoch's date is taken once, from the median of the wall clocks at its first commit. It is in the marks and at the end of a greeting, where 0.4.0 reads
-nothing. An undated history is followed only while it trades. A node that is trading follows nobody. A time over 5 minutes in the future does not
+nothing. An undated history is followed only while it trades, and [by a primary only if it has six replicas](bugs/ordering/four-undated-strays-took-over.md). A node that is trading follows nobody. A time over 5 minutes in the future does not
 count against a history that trades, since a restore is the cure for a clock that ran ahead. For a node without commits, no time in the future
 counts. Gateways and followers know only their epoch's date,
 and no cold start needs them, so they follow only what trades.

@@ -36,3 +36,4 @@ The code and tests of the fixes to set-backs went with them, but for what reads 
 | After two set-backs, `set-clock` could not go below the first one's time | [third-set-back-was-undone](third-set-back-was-undone.md) |
 | After the clock was set back, `trace` and the operator's `fate` said that keys which ran never had | [trace-after-set-back](trace-after-set-back.md) |
 | `set-clock` expired just after a restore | [wall-clock-told-after-a-restore](wall-clock-told-after-a-restore.md) |
+| A venue that had once been restored stayed shut after a forced start | [forced-start-kept-an-old-restores-plan](forced-start-kept-an-old-restores-plan.md) |

@@ -60,3 +60,4 @@
 | Six replicas waited for the seventh, if one had a bad sector and another an empty disk | [bad-sector-beside-an-empty-disk](bad-sector-beside-an-empty-disk.md) |
 | A lost packet outlasted a seal's patience | [lost-packet-outlasted-the-seal](lost-packet-outlasted-the-seal.md) |
 | On a starved host leaders kept handing over, and none lowered the capacity | [leaders-kept-handing-over](leaders-kept-handing-over.md) |
+| A stopped venue followed four strays that traded on 0.4.0 | [four-undated-strays-took-over](four-undated-strays-took-over.md) |

@@ -9,6 +9,7 @@
 - **Fix:** The log leaves a file `not-caught-up` before it writes or removes anything. Only catching up takes it away,
   and a primary counts as caught up only once that is synced. A restore leaves it out. A record in the log would have
   stopped 0.4.0, which passes over the file. So after a step back it may stay, and then costs one more catching up.
+  That was tried on real processes: three replicas kept the file under 0.4.0, and a cold start on this release traded and removed it.
 - **Cost:** Two syncs at a start on a bad disk, and two as it catches up. A new venue that loses power before four have
   caught up needs all seven again.
 - **Tests:** the log's `a_log_that_was_empty_or_damaged_is_distrusted_through_any_restart_until_its_node_has_caught_up`,

@@ -18,8 +18,8 @@ pub(crate) struct History {
     epoch: Epoch,
     /// The venue has traded, so a chain that never has is not the venue's.
     born: bool,
-    /// What the operator's clock read when that epoch was chosen, if by a restore. Else 0.
-    restored: UnixMillis,
+    /// The epoch of the last restore, and what the operator's clock read when that was chosen, or 0.
+    restored: (Epoch, UnixMillis),
 }
 
 impl History {
@@ -43,7 +43,7 @@ impl History {
         let begins_epoch = self.is_ahead_of(chain) || !tip.seal.trading;
         match self.restored {
             _ if !begins_epoch => 0,
-            planned @ 1.. if tip.height.epoch() <= self.epoch => planned,
+            (epoch, planned @ 1..) if tip.height.epoch() <= epoch => planned,
             _ => UnixMillis::MAX,
         }
     }
@@ -69,9 +69,9 @@ impl Primary {
             History { epoch: epoch.max(self.view.history.epoch), born: true, ..self.view.history };
     }
 
-    /// The operator planned this epoch's restore at `time`, by a clock that is none of the replicas'.
-    pub fn note_restore(&mut self, time: UnixMillis) {
-        self.view.history.restored = time;
+    /// The operator planned the restore of `epoch` at `time`, by a clock that is none of the replicas'.
+    pub fn note_restore(&mut self, epoch: Epoch, time: UnixMillis) {
+        self.view.history.restored = (epoch, time);
     }
 
     /// This replica has once stored the commit at `index`. Returns whether its disk has lost that, and so

@@ -180,13 +180,21 @@ pub struct Greetings([Option<EpochTag>; REPLICAS]);
 impl Greetings {
     /// Notes a greeting, and returns it as live only if `me` may follow it. Four replicas of a stopped history that is known
     /// to be the later one will do for a primary, since they may need it for a cold start.
+    ///
+    /// Where dates cannot decide, the number of replicas does. A primary with a past leaves it for an undated history only if
+    /// that has all the others, as a restore does. And no date keeps a node in a history that has no replica left.
     pub fn weigh(&mut self, me: NodeId, peer: NodeId, theirs: Lineage, stake: Stake) -> Lineage {
         if let NodeId::Primary(replica) | NodeId::Executor(replica) = peer {
             self.0[replica.index()] = theirs.begun.then(|| theirs.epoch_tag());
         }
         let replicas = self.0.iter().filter(|&&it| it == Some(theirs.epoch_tag())).count();
         let is_needed = matches!(me, NodeId::Primary(_)) && replicas >= QUORUM && theirs.began >= stake.until;
-        Lineage { is_live: (theirs.is_live || is_needed) && stake.yields_to(theirs), ..theirs }
+        let may_be_strays = matches!(me, NodeId::Primary(_))
+            && theirs.began == 0
+            && stake.until > 0
+            && replicas < REPLICAS - 1;
+        let yields = stake.yields_to(theirs) && !may_be_strays || replicas == REPLICAS;
+        Lineage { is_live: (theirs.is_live || is_needed) && yields, ..theirs }
     }
 }
 

@@ -61,10 +61,8 @@ pub(crate) fn run(
             if cluster.has_replaced_every_replica() {
                 primary.note_history(Epoch(0));
             }
-            if let Some(restore) =
-                cluster.restore.as_ref().filter(|it| it.epoch == driver.epochs.lineage.epoch)
-            {
-                primary.note_restore(restore.planned_ms());
+            if let Some(restore) = &cluster.restore {
+                primary.note_restore(restore.epoch, restore.planned_ms());
             }
             epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
         }

@@ -17,7 +17,7 @@ use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
-    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, RelayId, ReplicaId, SenderId, Shard,
+    Epoch, FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, RelayId, ReplicaId, SenderId, Shard,
     release,
 };
 use tidewater_worker::Worker;
@@ -77,8 +77,8 @@ pub struct Node {
     pub mono_offset_us: i64,
     pub lineage: Lineage,
     pub survivors: Replicas,
-    /// When its cluster file says that the last restore was planned.
-    pub restored_ms: u64,
+    /// The last restore's epoch and when it was planned, as its cluster file says.
+    pub restored: (Epoch, u64),
     pub greetings: Greetings,
     /// Its next start is a forced one.
     pub is_forced: bool,
@@ -145,7 +145,7 @@ impl Node {
             mono_offset_us: 0,
             lineage: Lineage::default(),
             survivors: Replicas::NONE,
-            restored_ms: 0,
+            restored: Default::default(),
             greetings: Greetings::default(),
             is_forced: false,
             shards,
@@ -227,7 +227,7 @@ impl Node {
                     primary.note_history(self.lineage.epoch);
                 }
                 primary.note_survivors(self.survivors);
-                primary.note_restore(self.restored_ms);
+                primary.note_restore(self.restored.0, self.restored.1);
                 if std::mem::take(&mut self.is_forced) {
                     primary.force_start();
                 }

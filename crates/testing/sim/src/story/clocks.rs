@@ -214,9 +214,8 @@ fn gateways_follow_a_restore_from_an_epoch_that_began_on_clocks_three_minutes_ah
 }
 
 #[test]
-#[should_panic(expected = "every node to enter the epoch")]
-fn known_issue_a_gateway_follows_that_restore_though_it_was_down_until_the_wrong_date_had_passed() {
-    tell(1, |story, _| restore_on_fast_clocks_and_again(story, true));
+fn a_gateway_follows_that_restore_though_it_was_down_until_the_wrong_date_had_passed() {
+    tell(4, |story, _| restore_on_fast_clocks_and_again(story, true));
 }
 
 #[test]
@@ -224,6 +223,26 @@ fn a_restore_follows_no_far_leap_of_the_clocks_unasked() {
     tell(4, |story, traders| {
         let planned = story.restore_after(0, 9_000 * HOUR_MS)?;
         story.expect_no_trace_of_the_clocks(planned, traders)
+    });
+}
+
+/// The cluster file keeps the restore's plan for ever.
+#[test]
+fn a_forced_start_long_after_a_restore_is_not_held_to_the_restores_plan() {
+    tell(4, |story, traders| {
+        story.restore_after(0, 0)?;
+        story.await_all_in(Epoch(0).after_restore())?;
+        story.world.run_for(2_000 * MS)?;
+        let order = Vec::from_iter(ReplicaId::all());
+        story.stop(&story.nodes_of(&order));
+        story.set_wall_clocks(HOUR_MS);
+        story.world.witness.time.is_confirmed = true;
+        story.force(&order[2..], &[])?;
+        story.start(&story.nodes_of(&order[..2]));
+        story.await_all_in(story.epoch())?;
+        story.expect_the_wall_clocks_time()?;
+        story.end_the_reopening()?;
+        story.trade_by_a_gateways_time(traders)
     });
 }
 
@@ -418,7 +437,7 @@ impl Story<'_> {
         let lineage = Lineage { epoch, backup: 1, since: epoch, ..Lineage::default() };
         order.iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
         let planned = (EPOCH_MS + self.world.now_us() / MS).strict_add_signed(age_ms);
-        self.world.nodes.iter_mut().for_each(|node| node.restored_ms = planned);
+        self.world.nodes.iter_mut().for_each(|node| node.restored = (epoch, planned));
         self.set_wall_clocks(age_ms + error_ms);
         self.start(&self.nodes_of(&order));
         Ok(planned)

@@ -81,6 +81,9 @@ impl World<'_> {
             return;
         }
         self.process_of(index).into_iter().for_each(|near| self.nodes[near].lineage = lineage);
+        if let Some(Program::Primary(primary)) = &mut self.nodes[index].program {
+            primary.note_history(lineage.epoch);
+        }
         for near in self.process_of(index).into_iter().filter(|_| lineage.epoch > before.epoch) {
             for far in 0..self.nodes.len() {
                 if !self.may_stay_linked(near, far) {
