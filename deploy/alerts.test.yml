@@ -9,6 +9,16 @@ tests:
     promql_expr_test:
       - { eval_time: 10m, expr: 'count(ALERTS{alertname="NoBlocks", alertstate="firing"})' }
       - { eval_time: 13m, expr: 'count(ALERTS{alertname="NoBlocks", alertstate="firing"})', exp_samples: [value: 1] }
+  # The last is a stray, in epoch 10.
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_committed_height{node="primary-0"}', values: 0+600x10 6000x10 }
+      - { series: 'tidewater_committed_height{node="primary-1"}', values: 0+600x10 6000x10 }
+      - { series: 'tidewater_committed_height{node="primary-6"}', values: 10000000000137x21 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="NoBlocks", alertstate="firing"})' }
+      - { eval_time: 10m, expr: 'sum(tidewater:blocks_per_second)', exp_samples: [value: 10] }
+      - { eval_time: 13m, expr: 'count(ALERTS{alertname="NoBlocks", alertstate="firing"})', exp_samples: [value: 1] }
   - interval: 1m
     input_series:
       - { series: 'tidewater_serving{node="executor-0"}', values: 1x60 }

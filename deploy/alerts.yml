@@ -64,8 +64,9 @@ groups:
   - name: tidewater-trading
     interval: 10s
     rules:
+      # The highest may be that of a stray machine, from a restore that was given up.
       - alert: NoBlocks
-        expr: max(tidewater_committed_height) <= max(tidewater_committed_height offset 2m)
+        expr: quantile(0.5, tidewater_committed_height) <= quantile(0.5, tidewater_committed_height offset 2m)
         labels: { severity: page }
         annotations:
           summary: No replica has committed a block for 2 minutes. `tidewater status` says what they wait for.
@@ -134,7 +135,7 @@ groups:
           summary: More than 10% of takes wait over 100 ms for their outcome.
 
       - record: tidewater:blocks_per_second
-        expr: (max(tidewater_committed_height) - max(tidewater_committed_height offset 1m)) / 60
+        expr: quantile(0.5, tidewater_committed_height - tidewater_committed_height offset 1m) / 60
 
       # An idle venue makes fewer blocks by design.
       - alert: SlowBlocks

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, NodeName, Store};
+use tidewater_monitor::Sample;
 use tidewater_node::backup::{self, Manifest, Restored};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 use tidewater_verify::{VerifyError, check_beginning, check_span};
@@ -107,8 +108,7 @@ fn report_gaps(backup: &Path, manifest: &Manifest, is_all_of_a_store: bool) -> E
 /// The newest block that any replica in reach knows of.
 fn venue_height(cluster: &ClusterFile) -> Option<u64> {
     let primaries: Vec<NodeId> = ReplicaId::all().map(NodeId::Primary).collect();
-    let reports = fetch(cluster, &primaries, PEER_PATIENCE).into_iter().flatten().flatten();
-    reports.filter_map(|report| metric(&report, "committed_height")).reduce(f64::max).map(|it| it as u64)
+    Sample::of(cluster, &primaries, PEER_PATIENCE).committed_height()
 }
 
 /// Says whether the node is shown to have all that the venue has answered. A follower that hears no replica has stored all that it

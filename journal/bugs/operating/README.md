@@ -78,3 +78,5 @@
 | The certificate's form showed a parser's error, and was wider than a small phone | [certificate-form](certificate-form.md) |
 | The manual's upgrade from before 0.4.0 left a venue on rules 4 | [manual-leaves-out-finalize](manual-leaves-out-finalize.md) |
 | A store that hung or was down went unseen until the next span | [store-was-down-unseen](store-was-down-unseen.md) |
+| `backup` never ended, and `finalize` did nothing and exited 0, beside one stray machine | [commands-believed-a-stray](commands-believed-a-stray.md) |
+| `status` advised moving the data of a worker that had long followed its primary | [stale-advice-to-move-data](stale-advice-to-move-data.md) |

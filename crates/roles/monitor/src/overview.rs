@@ -14,6 +14,8 @@ use crate::{ClassLoad, Finances, Latency, Sample, Upgrade, Verdict, load, shards
 const CLOCK_TOLERANCE_S: f64 = 5.0;
 /// It allows for the time over which a sample is taken.
 const HOST_CLOCK_TOLERANCE_S: f64 = 10.0;
+/// A request to a silent store fails only after a minute.
+const STORE_PATIENCE_S: f64 = 10.0;
 
 /// A figure that no node has given is `None`, here and in all its parts.
 #[derive(Clone, Debug, Serialize)]
@@ -228,6 +230,8 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     }
     if now.metrics("archive_store_up", &[]).any(|(_, it)| it.value == 0.0) {
         warnings.push("Some nodes cannot copy new blocks to the store: see their logs.".into());
+    } else if let Some(waited_s) = most("archive_store_wait_seconds").filter(|&it| it >= STORE_PATIENCE_S) {
+        warnings.push(format!("A node has waited {waited_s:.0} s for the store, which is silent or slow."));
     }
     warnings
 }
@@ -253,7 +257,7 @@ impl ReplicaView {
         };
 
         let height = now.gauge(executor, "height");
-        let highest = load::highest(now, "committed_height");
+        let highest = now.committed_height().map(|it| it as f64);
         let hashes = now.reports.get(&executor).into_iter().flat_map(|report| &report.status.hashes);
         let lanes = |worker| {
             let lag_ms = 1000.0 * now.gauge(worker, "lane_lag_seconds")?;

@@ -4,10 +4,14 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
-use tidewater_types::NodeId;
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::machine::Metric;
+use tidewater_types::{Epoch, NodeId};
 
 const LONGEST_SPAN: Duration = Duration::from_secs(10);
+/// The metrics that are of a process, whatever history it is in.
+const OF_THE_PROCESS: [&str; 6] =
+    ["build", "epoch", "epoch_tag", "members_digest", "shards_wanted", "wall_clock_seconds"];
 
 /// What every node said at about one time.
 #[derive(Clone, Debug)]
@@ -26,11 +30,15 @@ pub(crate) type Filter<'a> = &'a [(&'a str, &'a str)];
 impl Sample {
     /// Blocks for up to `patience` on a node that hangs.
     pub fn take(cluster: &ClusterFile, patience: Duration) -> Self {
+        Self::of(cluster, &Vec::from_iter(cluster.processes()), patience)
+    }
+
+    /// The same of these processes alone.
+    pub fn of(cluster: &ClusterFile, processes: &[NodeId], patience: Duration) -> Self {
         let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         let mut sample =
             Self { taken: Instant::now(), unix_s, reports: BTreeMap::new(), silent: BTreeMap::new() };
-        let processes: Vec<NodeId> = cluster.processes().collect();
-        for (&node, answer) in processes.iter().zip(status::fetch(cluster, &processes, patience)) {
+        for (&node, answer) in processes.iter().zip(status::fetch(cluster, processes, patience)) {
             match answer {
                 Ok(reports) => {
                     sample.reports.extend(reports.into_iter().map(|report| (report.node.0, report)))
@@ -38,7 +46,43 @@ impl Sample {
                 Err(error) => drop(sample.silent.insert(node, format!("{error:#}"))),
             }
         }
+        sample.disregard_strays();
         sample
+    }
+
+    /// A machine of a restore or forced start that was given up may boot, and says nothing true of the venue. The venue's history is
+    /// that in which the most primaries are ready, or else answer.
+    pub fn disregard_strays(&mut self) {
+        let primaries = self.reports.values().filter(|it| matches!(it.node.0, NodeId::Primary(_)));
+        let backing = |&history: &EpochTag| {
+            let its = primaries.clone().filter(|it| history_of(it).is_some_and(|it| is_within(it, history)));
+            (its.clone().filter(|it| it.status.waiting_for.is_none()).count(), its.count(), history.epoch)
+        };
+        let histories = primaries.clone().filter_map(history_of);
+        // One with no tag yet would have the backing of both of two rivals.
+        let is_vague = |it: &EpochTag| {
+            it.tag == 0 && histories.clone().any(|other| other != *it && other.epoch == it.epoch)
+        };
+        let Some(venues) = histories.clone().filter(|it| !is_vague(it)).max_by_key(backing) else { return };
+        for report in self.reports.values_mut() {
+            if let Some(its) = history_of(report).filter(|&it| !is_within(it, venues)) {
+                let status = &mut report.status;
+                status.metrics.retain(|it| OF_THE_PROCESS.contains(&&*it.name));
+                status.hashes.clear();
+                status.holders.clear();
+                status.waiting_for.get_or_insert_with(|| {
+                    format!(
+                        "the replicas' history, of epoch {}. It is in another, of epoch {}",
+                        venues.epoch, its.epoch
+                    )
+                });
+            }
+        }
+    }
+
+    /// The newest block that any of the venue's replicas knows of.
+    pub fn committed_height(&self) -> Option<u64> {
+        self.metrics("committed_height", &[]).map(|(_, it)| it.value as u64).max()
     }
 
     /// Whether the node's cluster file has the same members and private gateways as this one. `None` if it has not said.
@@ -80,6 +124,16 @@ impl Sample {
         let span = self.taken.duration_since(before.taken);
         (!span.is_zero() && span <= LONGEST_SPAN).then(|| amount / span.as_secs_f64())
     }
+}
+
+/// Release 0.4.0 shows no tag.
+fn history_of(report: &Report) -> Option<EpochTag> {
+    let epoch = Epoch(status::metric(report, "epoch")? as u16);
+    Some(EpochTag { epoch, tag: status::metric(report, "epoch_tag").unwrap_or(0.0) as u32 })
+}
+
+fn is_within(nodes: EpochTag, history: EpochTag) -> bool {
+    nodes.epoch == history.epoch && !nodes.is_rival_of(history)
 }
 
 pub(crate) fn label<'a>(metric: &'a Metric, key: &str) -> Option<&'a str> {

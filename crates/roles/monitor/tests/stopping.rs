@@ -100,3 +100,39 @@ fn a_store_that_is_down_is_warned_of_though_no_span_is_due() {
         assert_eq!(Overview::new(&cluster, &now, &now).warnings.concat().contains("the store"), !is_up);
     }
 }
+
+#[test]
+fn a_store_that_is_silent_is_warned_of_before_any_request_fails() {
+    for (waited_s, is_silent) in [(3.0, false), (12.0, true)] {
+        let (cluster, mut now) = venue();
+        let status = &mut now.reports.get_mut(&NodeId::Executor(ReplicaId(2))).unwrap().status;
+        status.add("archive_store_up", &[], 1.0);
+        status.add("archive_store_wait_seconds", &[], waited_s);
+        assert_eq!(Overview::new(&cluster, &now, &now).warnings.concat().contains("the store"), is_silent);
+    }
+}
+
+#[test]
+fn machines_of_a_history_that_was_given_up_say_nothing_of_the_venues_height_or_rules() {
+    // The strays' number and history, the venue's, and whether it trades.
+    for (strays, theirs, ours, trades) in
+        [(1, (10, 7), (0, 0), true), (3, (10, 7), (10, 8), true), (3, (10, 7), (0, 0), false)]
+    {
+        let (cluster, mut now) = venue();
+        for replica in ReplicaId::all() {
+            let is_stray = replica.0 < strays;
+            let ((epoch, tag), height, rules) = if is_stray { (theirs, 900, 5) } else { (ours, 200, 4) };
+            let status = &mut now.reports.get_mut(&NodeId::Primary(replica)).unwrap().status;
+            status.waiting_for = (is_stray || !trades).then(|| "a leader".into());
+            status.add("build", &[("rules", "5")], 1.0);
+            let names = ["epoch", "epoch_tag", "committed_height", "rules", "rules_required"];
+            for (name, value) in names.into_iter().zip([epoch, tag, height, rules, rules]) {
+                status.add(name, &[], value.into());
+            }
+        }
+        now.disregard_strays();
+        assert_eq!(now.committed_height(), Some(200));
+        let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
+        assert_eq!((upgrade.rules, upgrade.required_rules, upgrade.newest_rules), (4, 4, 5));
+    }
+}

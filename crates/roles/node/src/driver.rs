@@ -1,5 +1,6 @@
 //! Runs one state machine against real links and a real clock.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -78,6 +79,8 @@ pub(crate) struct Driver {
     greeting: Lineage,
     /// What may explain why the machine is not ready, until it is.
     pub hint: Option<String>,
+    /// So may how the replicas' nodes have last greeted it. Either side may have entered another epoch since.
+    greeted: BTreeMap<NodeId, Lineage>,
     /// As the cluster file now says.
     pub wanted_shards: u8,
     /// For a primary's loop to answer.
@@ -134,6 +137,7 @@ impl Driver {
                 greeting: epochs.lineage,
                 epochs,
                 hint: None,
+                greeted: BTreeMap::new(),
                 wanted_shards: cluster.wanted_shards(),
                 finalizing: Vec::new(),
                 requests,
@@ -205,18 +209,7 @@ impl Driver {
         match news {
             News::Lineage(peer, theirs) => {
                 self.change_epochs(|epochs| epochs.hear(peer, theirs))?;
-                let mine = self.epochs.lineage;
-                if !mine.is_with(theirs) && peer.replica().is_some() {
-                    let differs = match theirs.epoch == mine.epoch {
-                        true => " of another restore or forced start".to_owned(),
-                        false => format!(", and this node in {}", mine.epoch),
-                    };
-                    self.hint = Some(format!(
-                        "{peer} is in epoch {}{differs}. If that lasts, stop whichever is not of the venue's history, and \
-                         move its data and marks folders away",
-                        theirs.epoch
-                    ));
-                }
+                self.greeted.extend(peer.replica().map(|_| (peer, theirs)));
             }
             News::Required(rules) => self.epochs.mark_rules(rules)?,
             News::Refused(reason) => self.hint = Some(reason),
@@ -245,9 +238,13 @@ impl Driver {
 
     fn status(&mut self, machine: &impl Machine, now: Now) -> Status {
         let mut status = machine.status(now);
-        match (&mut status.waiting_for, &self.hint) {
-            (Some(waiting_for), Some(hint)) => *waiting_for = format!("{waiting_for}. {hint}"),
-            _ => self.hint = None,
+        if let Some(waiting_for) = &mut status.waiting_for {
+            for hint in self.hint.clone().into_iter().chain(other_history(self.epochs.lineage, &self.greeted))
+            {
+                *waiting_for = format!("{waiting_for}. {hint}");
+            }
+        } else {
+            (self.hint, self.greeted) = Default::default();
         }
         let (rules, protocol) = (release::newest_rules().to_string(), Versions::spoken().to_string());
         status.add(
@@ -256,6 +253,7 @@ impl Driver {
             1.0,
         );
         status.add("epoch", &[], self.epochs.lineage.epoch.0.into());
+        status.add("epoch_tag", &[], self.epochs.lineage.tag.into());
         status.add("refused_links_total", &[], self.net.refused_links() as f64);
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
         status.add("members_digest", &[], self.members_digest.into());
@@ -274,5 +272,34 @@ impl Driver {
         status.add("loop_long_turns_total", &[], self.turns.long.load(Relaxed) as f64);
         status.add("loop_busy_seconds_total", &[], self.turns.busy_us.load(Relaxed) as f64 / 1e6);
         status
+    }
+}
+
+fn other_history(mine: Lineage, greeted: &BTreeMap<NodeId, Lineage>) -> Option<String> {
+    let (peer, theirs) = greeted.iter().find(|(_, theirs)| !mine.is_with(**theirs))?;
+    let differs = match theirs.epoch == mine.epoch {
+        true => " of another restore or forced start".to_owned(),
+        false => format!(", and this node in {}", mine.epoch),
+    };
+    Some(format!(
+        "{peer} is in epoch {}{differs}. If that lasts, stop whichever is not of the venue's history, and move its data and \
+         marks folders away",
+        theirs.epoch
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{Epoch, Shard};
+
+    use super::*;
+
+    #[test]
+    fn a_peer_is_called_a_stranger_only_by_its_last_greeting_and_the_present_epoch() {
+        let [old, new] = [10, 11].map(|epoch| Lineage { epoch: Epoch(epoch), ..Lineage::default() });
+        let greeted = |theirs| BTreeMap::from([(NodeId::Worker(ReplicaId(0), Shard(0)), theirs)]);
+        let advice = other_history(new, &greeted(old)).unwrap();
+        assert!(advice.starts_with("worker-0-0 is in epoch 10, and this node in 11."), "{advice}");
+        assert_eq!(other_history(new, &greeted(new)), None);
     }
 }

@@ -52,6 +52,9 @@ pub struct Mirror {
     /// The store had every piece from before this, when the last turn began.
     whole_us: Micros,
     lag_us: Micros,
+    /// When the last turn began, and for how long the one that is running has.
+    began_us: Micros,
+    waited_us: Micros,
     pub troubles: Troubles,
 }
 
@@ -78,6 +81,8 @@ impl Mirror {
             warned_us: 0,
             whole_us: 0,
             lag_us: 0,
+            began_us: 0,
+            waited_us: 0,
             troubles: Troubles::default(),
         }
     }
@@ -145,6 +150,7 @@ impl Mirror {
             self.turn_us = if result.is_ok() && remote.has_more { now_us } else { now_us + TURN_EVERY_US };
             (self.remote, self.is_reachable) = (remote, Some(result.is_ok()));
         }
+        self.waited_us = self.turn.as_ref().map_or(0, |_| now_us - self.began_us);
         if self.turn.is_some() {
             self.lag_us = now_us - self.whole_us;
             return;
@@ -192,7 +198,7 @@ impl Mirror {
         }
         let since_us = std::mem::take(&mut self.remote.since_us);
         let mut remote = self.remote.clone();
-        remote.since_us = since_us;
+        (remote.since_us, self.began_us) = (since_us, now_us);
         self.turn = Some(Pending::start(&mut *self.queue, move || {
             let result = remote.take_turn(&turn);
             (remote, result)
@@ -202,6 +208,7 @@ impl Mirror {
     pub fn describe(&self, status: &mut Status) {
         status.add("archive_store_up", &[], f64::from(u8::from(!self.is_down())));
         status.add("archive_store_lag_seconds", &[], self.lag_us as f64 / 1e6);
+        status.add("archive_store_wait_seconds", &[], self.waited_us as f64 / 1e6);
         status.add("archive_store_damage_found_total", &[], self.troubles.damaged_files as f64);
         status.add("archive_store_failed_deletes_total", &[], self.troubles.failed_deletes as f64);
     }

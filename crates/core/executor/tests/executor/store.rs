@@ -290,5 +290,6 @@ fn the_copy_falls_behind_while_a_request_to_the_store_hangs() {
         world.node(executor(0)).disk.hold_tasks(hangs);
         world.trade_ms(20_000, 1);
         assert!(lag_s.contains(&world.metric(executor(0), "archive_store_lag_seconds")));
+        assert!(lag_s.contains(&world.metric(executor(0), "archive_store_wait_seconds")));
     }
 }

@@ -32,6 +32,7 @@ archive_store_failing        1 while this node cannot make or read back the obje
 archive_store_lag_seconds    How far the copy in the object store trails the archive
 archive_store_reads          Requests to the object store for readers of the past
 archive_store_up             1 unless the last call to the object store failed
+archive_store_wait_seconds   For how long the copying that is under way has waited for the object store
 archive_stored_block         The number of the last block of the object store's spans
 archive_whole_from_block     The number of the block from which the archive has every one
 authority_violations         Messages that a gateway had no right to send
@@ -50,6 +51,7 @@ duplicates                   Block entries that repeated a key, and did not run 
 duplicates_filtered          Copies left out of a batch because another batch held their key
 engine_rows                  Rows in the engine's tables
 epoch                        The epoch, which a restore or a forced start raises
+epoch_tag                    Tells two histories of one epoch apart, or is 0
 executed                     Messages that the engine ran, rejections included
 execution_backlog_seconds    How far this replica's executor trails its commits
 feed_books                   Books that this gateway or relay keeps
