@@ -87,7 +87,7 @@ fn compare(seed: u64, crew: impl Fn() -> Crew, blocks: usize) -> u64 {
     let mut rough = Rough::new(seed);
     let rules = if seed % 7 == 6 { Rules::V4 } else { Rules::NEWEST };
     let [mut lean, mut full] = [(); 2].map(|()| Engine::under(rules, &genesis()));
-    let mut taken = 0;
+    let (mut taken, mut is_restored) = (0, false);
     lean.set_crew(crew());
     for block in 0..blocks {
         let Input { mut commits, epoch, seal } = rough.block();
@@ -109,7 +109,14 @@ fn compare(seed: u64, crew: impl Fn() -> Crew, blocks: usize) -> u64 {
         let [block, fulls] = [&mut lean, &mut full].map(|engine| play(engine, &end));
         assert_same(records(&block), records(&fulls));
         assert_eq!(block.header, fulls.header);
+        // Which copies wait for a second notice is no part of the state.
+        let [known, all] = [&mut lean, &mut full].map(|engine| Vec::from_iter(engine.take_duplicates()));
+        assert!(
+            known == all || is_restored && known.iter().all(|it| all.contains(it)),
+            "{known:?} of {all:?}"
+        );
         if rough.traffic.one_in(30) {
+            is_restored = true;
             taken += lean.lean_total();
             lean = restored(&lean.snapshot());
             lean.set_crew(crew());
