@@ -23,3 +23,4 @@
 | The audit let most liquidations pass over a stop | [audit-passed-over-stops](audit-passed-over-stops.md) |
 | The search for money took three deals for one | [watcher-joined-three-deals](watcher-joined-three-deals.md) |
 | `stalled` gave a cold start time that the contract does not | [stalled-excused-a-cold-start](stalled-excused-a-cold-start.md) |
+| The reference model closed a bankrupt account that should wait | [model-missed-a-rebound](model-missed-a-rebound.md) |

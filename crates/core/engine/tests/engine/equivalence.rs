@@ -246,6 +246,12 @@ fn a_stop_whose_oracle_is_removed_has_the_models_records() {
     run(1_008_960);
 }
 
+/// The pending prices help it as a whole, and win back less on one position than they lose on another.
+#[test]
+fn a_bankrupt_account_that_waits_for_a_rebound_has_the_models_records() {
+    run(1_019_373);
+}
+
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {

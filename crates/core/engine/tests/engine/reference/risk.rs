@@ -422,12 +422,7 @@ impl Exchange {
             return vec![];
         }
         let gain = self.pending_gain(account, |it| it.is_frozen || it.is_silent(self.now));
-        let rebounds = |id| {
-            let market = self.market(id);
-            let is_ignored =
-                |it: &_| !std::ptr::eq(it, market) || market.is_frozen || market.is_silent(self.now);
-            self.loss(account, id) > 0 && self.pending_gain(account, is_ignored) > 0
-        };
+        let rebounds = |id| self.loss(account, id) > 0 && self.is_about_to_win(account, id);
         if (self.worst_equity(account) + gain >= 0 || gain > 0 && self.market_ids().into_iter().any(rebounds))
             && self.waited(account) < 2_000
         {
