@@ -9,3 +9,6 @@
   last would be simpler, but they are the ones that rest.
 - **Cost:** It can outlast `retry_for`. Another client's `fate` still knows only of the caller's part.
 - **Test:** `a_chains_cancel_is_refused_only_if_no_part_of_it_ran` and the test after it, in both SDKs' scripted tests.
+- **Why that stays:** The venue's answer is true of the key, and only the sending client knows which other keys belong with it. To send the
+  caller's part last would hold up a cancel by a commit. To send one `CancelMany` under the caller's key would change its action, so that a
+  retry after a crash got `KeyReused`. Neither was built.

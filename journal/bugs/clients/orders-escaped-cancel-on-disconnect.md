@@ -10,3 +10,5 @@
 - **Cost:** A saved key waits while the switch is unconfirmed. Two clients of one key still share the venue's one
   switch.
 - **Test:** `the_switch_holds_back_a_saved_key_and_a_second_logins_order`, in both SDKs' scripted tests.
+- **Why that stays:** No order says which client of a key sent it, so the engine cannot remove one client's alone. Nor can it refuse the second
+  client's switch, which looks just like that of the first after a restart. A key for each client gives each its own switch.
