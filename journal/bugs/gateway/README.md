@@ -48,3 +48,4 @@
 | Clients came back to a region that could not send, and their pings delayed the rest | [clients-came-back-to-a-mute-region](clients-came-back-to-a-mute-region.md) |
 | Gateways left a relay together, for a lag that nobody would notice | [relays-were-left-in-herds](relays-were-left-in-herds.md) |
 | Several copies of a key lacked the mark `duplicate`, or none did | [several-copies-or-none-were-unmarked](several-copies-or-none-were-unmarked.md) |
+| A new `depth` feed froze for ever after an outage, with no error | [new-depth-feed-froze](new-depth-feed-froze.md) |

@@ -45,6 +45,10 @@ impl Audience {
         }
     }
 
+    fn into_members(self) -> impl Iterator<Item = SubscriptionId> {
+        self.asleep.into_iter().chain(self.joining.into_iter().map(|(_, id, _)| id))
+    }
+
     fn shows(&self, view: &BookView) -> bool {
         self.shown.as_ref().is_some_and(|shown| {
             shown.bids == view.bids
@@ -87,7 +91,7 @@ impl BookReaders {
     /// All that wait for a market's book.
     pub fn take(&mut self, market: MarketId) -> Vec<SubscriptionId> {
         let Market { newcomers, audiences } = self.0.remove(&market).unwrap_or_default();
-        newcomers.into_iter().chain(audiences.into_values().flat_map(|it| it.asleep)).collect()
+        newcomers.into_iter().chain(audiences.into_values().flat_map(Audience::into_members)).collect()
     }
 
     pub fn wake_all(&mut self) -> Vec<SubscriptionId> {

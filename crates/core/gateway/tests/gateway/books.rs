@@ -93,6 +93,22 @@ fn a_newcomers_second_update_waits_for_its_own_interval() {
 }
 
 #[test]
+fn an_outage_ends_a_newcomer_as_it_does_the_others() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, 1, BEST);
+    rig.run_ms(200);
+    subscribe(&mut rig, 2, BEST);
+    assert_eq!(snapshots(&mut rig), [(1, vec![9]), (2, vec![9])]);
+    rig.sealing = false;
+    rig.run_ms(3_000);
+    let ended = |reply| match reply {
+        Reply::FeedEnded { id, reason: QueryError::Unavailable, .. } => Some(id),
+        _ => None,
+    };
+    assert_eq!(Vec::from_iter(rig.take_replies().into_iter().filter_map(ended)), [1, 2]);
+}
+
+#[test]
 fn a_depth_that_is_not_offered_is_refused() {
     let mut rig = Rig::new();
     subscribe(&mut rig, 1, Topic::Depth(Depth { market: MARKET, levels: 3, interval_ms: 100 }));
