@@ -100,11 +100,6 @@ impl Expiries {
 }
 
 impl Books {
-    #[inline(always)]
-    pub fn any_expiry_overdue(&self) -> bool {
-        self.expiries.any_overdue()
-    }
-
     pub fn expiry(&self, order: OrderRef) -> Option<UnixMillis> {
         self.expiries.table.by_id(order).map(|it| it.at)
     }

@@ -130,7 +130,7 @@ impl Engine {
     /// overdue.
     #[inline(always)]
     pub(crate) fn fire_overdue_before(&mut self, &Entry { sender, ref action, .. }: &Entry) {
-        if self.access.any_overdue() || self.books.any_expiry_overdue() {
+        if self.books.any_overdue(&self.access) {
             let cancelled = if let Action::Cancel { order } = *action { Some(order) } else { None };
             let named = cancelled.or(action.predecessor().map(Predecessor::key));
             if self.access.any_overdue() {

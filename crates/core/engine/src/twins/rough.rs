@@ -1,9 +1,10 @@
-//! The usual seeded traffic, made rougher: fuller books, more sweeps and timers, long blocks, old keys and new epochs.
+//! The usual seeded traffic, made rougher: fuller books, more sweeps and timers, long blocks, old keys, links and new epochs.
 
 use rand::prelude::*;
 use tidewater_types::action::Operation;
 use tidewater_types::admin::Admin;
 use tidewater_types::batch::Routed;
+use tidewater_types::login::{LinkTerms, Signatory};
 use tidewater_types::orders::{Expiring, Placement, Predecessor};
 use tidewater_types::risk::Control;
 use tidewater_types::seal::Seal;
@@ -12,7 +13,9 @@ use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
 use crate::generate::{Traffic, add_attempts};
-use crate::venue::post_only;
+use crate::venue::{post_only, public_key};
+
+const LINK: SenderId = SenderId(6);
 
 /// All that leads to one block.
 pub struct Input {
@@ -28,6 +31,8 @@ pub struct Rough {
     /// Time mostly moves in small steps, so that dead orders last.
     is_brisk: bool,
     has_budgets: bool,
+    /// An agent is a link, whose messages may expire or be early, and an owner's key may be replaced.
+    has_link: bool,
 }
 
 /// A delisted market's book is cleared by the slice, and an owner's cancel searches only three agents. A switch that
@@ -49,7 +54,14 @@ fn meets_a_budget(action: &Action, now: UnixMillis) -> bool {
 impl Rough {
     pub fn new(seed: u64) -> Self {
         let traffic = Traffic::new(seed);
-        Self { traffic, epoch: Epoch(0), blocks: 0, is_brisk: !seed.is_multiple_of(3), has_budgets: true }
+        Self {
+            traffic,
+            epoch: Epoch(0),
+            blocks: 0,
+            is_brisk: !seed.is_multiple_of(3),
+            has_budgets: true,
+            has_link: seed % 5 == 2,
+        }
     }
 
     /// Leaves out what makes a result depend on how much work a block has done.
@@ -61,7 +73,14 @@ impl Rough {
         let mut commits = Vec::new();
         self.blocks += 1;
         if self.blocks == 1 {
-            commits.push((self.traffic.now, self.traffic.set_up()));
+            let mut set_up = self.traffic.set_up();
+            let onboard = |public_key| Action::Operate(Operation::Onboard { public_key, weight: 1 }.into());
+            for it in
+                set_up.iter_mut().filter(|it| self.has_link && it.entry.action == onboard(public_key(LINK.0)))
+            {
+                it.entry.action = onboard(PublicKey::of_link(b"token"));
+            }
+            commits.push((self.traffic.now, set_up));
         }
         for _ in 0..if self.blocks == 1 { 0 } else { self.below(4) + 1 } {
             let time = if self.is_brisk && !self.traffic.one_in(10) {
@@ -72,6 +91,9 @@ impl Rough {
             };
             let mut batch = self.traffic.batch();
             batch.extend(self.burst());
+            if self.has_link {
+                self.sign_for_link(&mut batch);
+            }
             batch
                 .retain(|routed| self.has_budgets || !meets_a_budget(&routed.entry.action, self.traffic.now));
             if self.has_budgets && self.traffic.one_in(3) {
@@ -85,12 +107,28 @@ impl Rough {
         }
         let mut seal = self.traffic.seal();
         seal.capacity = (self.has_budgets && self.traffic.one_in(2)).then_some(10);
+        if self.has_link && self.traffic.one_in(20) {
+            seal.clock = clock::ClockState::Unconfirmed;
+        }
         if self.traffic.one_in(80) {
             self.epoch = self.epoch.next();
             self.traffic.now += [500, 20_000, 100_000][self.below(3) as usize];
             commits.push((self.traffic.now, Vec::new()));
         }
         Input { commits, epoch: self.epoch, seal }
+    }
+
+    fn sign_for_link(&mut self, batch: &mut [Routed]) {
+        let now = self.traffic.now;
+        for Routed { entry, signatory, .. } in batch.iter_mut().filter(|it| it.entry.sender == LINK) {
+            if entry.action.may_be_early() && self.traffic.one_in(3) {
+                entry.key = Key::new(now + 5_000, self.traffic.rng.random());
+            } else if entry.action.order().is_some() && self.traffic.one_in(3) {
+                entry.key = Key::new(now, u128::from(self.traffic.rng.random::<u8>()) << 64 | 1 << 63);
+                let link = LinkTerms { agent: None, expires: Some(now + u64::from(self.below(30))) };
+                *signatory = Signatory { link, ..Signatory::default() }.unless_default();
+            }
+        }
     }
 
     fn below(&mut self, end: u32) -> u32 {
@@ -150,6 +188,10 @@ impl Rough {
             32..36 => operate(Operation::Deposit { account, amount: Money(1 << (12 + self.below(10))) }),
             36 => operate(Operation::Admin(Admin::Freeze { account, frozen: self.traffic.one_in(5) })),
             37 if self.traffic.one_in(10) => vec![(owner, Action::RetireKey { agent: SenderId(9) })],
+            38 if self.has_link && self.blocks > 60 => {
+                let replace = Admin::ReplaceKey { sender: owner, public_key: public_key(100 + self.blocks) };
+                [Admin::Freeze { account, frozen: true }, replace].map(Operation::Admin).map(operate).concat()
+            }
             40..46 => {
                 let quote = |_| {
                     let side = if self.traffic.one_in(4) { order.side.opposite() } else { order.side };
