@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tidewater_archive::Archive;
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, NodeName, Store};
@@ -21,6 +22,8 @@ use super::table::{print, remark};
 const PATIENCE: Duration = Duration::from_secs(15);
 const SAVED_WITHIN: Duration = Duration::from_secs(1);
 const PEER_PATIENCE: Duration = Duration::from_secs(3);
+/// A node that has been down for longer was not stopped for this backup.
+const LONGEST_STOP: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -79,14 +82,16 @@ pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
     let is_running = backup::is_running(&cluster, node);
     let may_be_old = is_running && !await_blocks(&cluster, node)?;
+    let venue = (!is_running).then(|| ask_primaries(&cluster));
     let manifest = backup::back_up(&cluster, node, &to)?;
     let logs = if manifest.has_logs() { ", and its logs beyond that" } else { "" };
     print(format_args!("{} holds {node}'s history up to block {}{logs}.", to.display(), manifest.height))?;
     if !is_running && !manifest.has_logs() && node.replica().is_some() {
         remark("Its logs are left out, since not all of its workers are here and stopped.");
     }
+    let is_old = venue.is_some_and(|venue| report_age(&to, node, &venue));
     let verdict = report_gaps(&to, &manifest, false);
-    Ok(if may_be_old { ExitCode::FAILURE } else { verdict })
+    Ok(if may_be_old || is_old { ExitCode::FAILURE } else { verdict })
 }
 
 /// A backup with a gap is kept, since there may be no better one.
@@ -105,10 +110,33 @@ fn report_gaps(backup: &Path, manifest: &Manifest, is_all_of_a_store: bool) -> E
     }
 }
 
+/// Says whether the `venue` had gone on without the stopped `node` for longer than it takes to stop one for a backup.
+fn report_age(backup: &Path, node: NodeId, venue: &Sample) -> bool {
+    let last = Archive::open(Arc::new(tidewater_store::Folder(backup.to_owned())))
+        .ok()
+        .and_then(|archive| archive.any_header(archive.numbers().last()?.end - 1).ok()?);
+    let (Some(last), Some(height), Some(time)) = (last, venue.committed_height(), venue.committed_time())
+    else {
+        return false;
+    };
+    let age = Duration::from_millis(time.saturating_sub(last.time));
+    if age > SAVED_WITHIN {
+        remark(format_args!(
+            "But {node} is stopped, and its archive is {} s behind the venue, which has reached block {height}. For a current \
+             backup, use a node that runs.",
+            age.as_secs()
+        ));
+    }
+    age > LONGEST_STOP
+}
+
+fn ask_primaries(cluster: &ClusterFile) -> Sample {
+    Sample::of(cluster, &Vec::from_iter(ReplicaId::all().map(NodeId::Primary)), PEER_PATIENCE)
+}
+
 /// The newest block that any replica in reach knows of.
 fn venue_height(cluster: &ClusterFile) -> Option<u64> {
-    let primaries: Vec<NodeId> = ReplicaId::all().map(NodeId::Primary).collect();
-    Sample::of(cluster, &primaries, PEER_PATIENCE).committed_height()
+    ask_primaries(cluster).committed_height()
 }
 
 /// Says whether the node is shown to have all that the venue has answered. A follower that hears no replica has stored all that it

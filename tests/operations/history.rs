@@ -355,6 +355,24 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
     });
 }
 
+/// The step of the clocks stands for a day in which the venue went on.
+#[test]
+fn the_backup_of_a_replica_that_the_venue_has_long_left_behind_is_kept_and_fails() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(primary(4)));
+    succeed(host.path(), "backup ../../running");
+    venue.stop(|node| matches!(node, NodeId::Primary(_)));
+    succeed(host.path(), "backup ../../stopped");
+
+    let env = ahead(&dir, DAY_S);
+    let env = env.each_ref().map(|(name, value)| (*name, value.as_str()));
+    venue.start_with(|node| (0..4).map(primary).any(|it| it == node), " --force-start", &env);
+    await_status(&dir, |status| status["orders"]["cause"] == "no_market");
+    eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
+    assert!(fail(host.path(), "backup ../../late").contains("behind the venue"));
+    succeed(&dir, "verify late");
+}
+
 #[test]
 fn a_forced_start_follows_the_wall_clocks_and_keeps_the_keys_and_blocks_of_both_epochs_apart() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());

@@ -101,3 +101,4 @@
 | After a store was moved, pages lacked old rows and called themselves whole | [copied-summary-hid-rows](copied-summary-hid-rows.md) |
 | `verify` called a sound replica a mismatch, and `export` of one failed now and then | [sound-replica-was-a-mismatch](sound-replica-was-a-mismatch.md) |
 | `verify` and `export` passed over stored blocks before a gap in the records alone | [stored-blocks-were-passed-over](stored-blocks-were-passed-over.md) |
+| The backup of a replica that had died long ago exited 0 | [backup-of-a-dead-replica](backup-of-a-dead-replica.md) |

@@ -6,7 +6,7 @@ use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::machine::Metric;
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::{Epoch, NodeId, UnixMillis};
 
 const LONGEST_SPAN: Duration = Duration::from_secs(10);
 /// The metrics that are of a process, whatever history it is in.
@@ -83,6 +83,11 @@ impl Sample {
     /// The newest block that any of the venue's replicas knows of.
     pub fn committed_height(&self) -> Option<u64> {
         self.metrics("committed_height", &[]).map(|(_, it)| it.value as u64).max()
+    }
+
+    /// The venue's time at the newest commit.
+    pub fn committed_time(&self) -> Option<UnixMillis> {
+        self.metrics("venue_time_seconds", &[]).map(|(_, it)| (it.value * 1e3) as UnixMillis).max()
     }
 
     /// Whether the node's cluster file has the same members and private gateways as this one. `None` if it has not said.
