@@ -150,28 +150,33 @@ def test_a_modified_stop_that_is_rejected_as_it_fires_keeps_its_cloid(desk: Desk
     assert desk.state_of(cloid) == ("rejected", moved)
 
 
-@pytest.mark.parametrize("grouping, have_it", [("normalTpsl", [False, False, True]), ("positionTpsl", [True, True])])
-def test_ccxt_places_a_group_that_has_one_cloid_and_only_once(desk: Desk, grouping: str, have_it: list[bool]) -> None:
+@pytest.mark.parametrize("grouping, count", [("normalTpsl", 3), ("positionTpsl", 2)])
+def test_ccxt_places_a_group_that_has_one_cloid_and_only_once(desk: Desk, grouping: str, count: int) -> None:
     venue, cloid = ccxt.hyperliquid(desk.link.ccxt_settings()), str(Cloid.from_int(1))
     desk.sdk.order(desk.coin, True, 2, 100, IOC)
     group = {"stopLoss": {"triggerPrice": 95}, "takeProfit": {"triggerPrice": 105}, "grouping": grouping}
     venue.create_order(desk.symbol, "limit", "buy", 1, 98, {**group, "clientOrderId": cloid})
     with pytest.raises(ccxt.ExchangeError, match="duplicate cloid"):
         venue.create_order(desk.symbol, "limit", "buy", 1, 98, {**group, "clientOrderId": cloid})
-    assert sorted(it["cloid"] or "" for it in desk.open()) == [cloid if it else "" for it in have_it]
+    assert sorted(it["cloid"] or "" for it in desk.open()) == [""] * (count - 1) + [cloid]
     assert status(desk.sdk.cancel_by_cloid(desk.coin, Cloid.from_int(1))) == "success"
     until(lambda: not desk.open())
 
 
-@pytest.mark.parametrize("kinds", [("tp", "sl"), ("sl", "tp")])
-def test_a_modify_by_a_pairs_cloid_moves_the_exit_of_its_kind(desk: Desk, kinds: tuple[str, str]) -> None:
-    cloid, triggers = Cloid.from_int(1), {"tp": 105, "sl": 95}
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize("price", [106, 106.001, None])
+def test_no_modify_by_a_pairs_cloid_ends_its_second_exit(desk: Desk, is_cancelled: bool, price: float | None) -> None:
+    cloid = Cloid.from_int(1)
     desk.sdk.order(desk.coin, True, 2, 100, IOC)
-    desk.sdk.bulk_orders([{**desk.exit(it, triggers[it]), "cloid": cloid} for it in kinds], grouping="positionTpsl")
-    for kind in kinds:
-        moved = {**desk.exit(kind, triggers[kind] + 1), "cloid": cloid}
-        assert "resting" in status(desk.sdk.bulk_modify_orders_new([{"oid": cloid, "order": moved}]))
-    assert sorted(float(it["triggerPx"]) for it in desk.open()) == [96, 106]
+    exits = [{**it, "cloid": cloid} for it in (desk.exit("tp", 105), desk.exit("sl", 95))]
+    profit, loss = (it["resting"]["oid"] for it in statuses(desk.sdk.bulk_orders(exits, grouping="positionTpsl")))
+    if is_cancelled:
+        desk.sdk.cancel(desk.coin, profit)
+    moved = {**exits[0], "limit_px": price, "order_type": GTC} if price else desk.exit("tp", 106)
+    rests = "resting" in status(desk.sdk.bulk_modify_orders_new([{"oid": cloid, "order": moved}]))
+    assert rests == (not is_cancelled and price != 106.001)
+    until(lambda: len(desk.open()) == 1 + rests)
+    assert desk.state(loss) == "open"
 
 
 def test_an_exit_that_is_rejected_does_not_hide_its_pair_of_the_same_cloid(desk: Desk) -> None:

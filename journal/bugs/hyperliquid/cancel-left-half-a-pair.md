@@ -5,9 +5,11 @@
   `canceled`, but the stop-loss stayed, and closed the position. A bot with no reply has no other name for it.
 - **Cause:** [An earlier fix](group-with-one-cloid.md) left the cloid off the second exit, since no two orders of a link could share one.
   A bracket's exits end with its entry, but a pair only comes apart.
-- **Fix:** Under rules 5 a link's order may have its pair's label, so one cancel ends both, or stops them on their way. A modify by that
-  cloid moves the exit of its own kind, and a rejected exit does not hide the other from `orderStatus`. Having the gateway cancel the
-  second would have needed a read before every cancel, and would not have been one event.
-- **Test:** `fixes::orders::pair_shares_label` in the engine's tests, and three in `tests/hyperliquid/test_triggers.py`, from
+- **Tried:** Both exits kept the cloid. An independent test showed that a modify by it could then replace the stop-loss, once the
+  take-profit was gone, and that `orderStatus` hid the exit that had sold. Having the gateway cancel the second exit would need a read
+  before every cancel. Ending any pair that has no label would take the stop-loss of a trader who named only the take-profit.
+- **Fix:** The second exit's label is the cloid and a `+`, which clients are not shown. Under rules 5 a link's cancel by label ends that
+  order too. So the cloid still names one order, and a modify that is turned down cancels only that.
+- **Test:** `fixes::orders::cancel_ends_companion` in the engine's tests, and three in `tests/hyperliquid/test_triggers.py`, from
   `test_ccxt_places_a_group_that_has_one_cloid_and_only_once` on.
-- **Cost:** A switch of rules 5. Until `finalize` the second exit is rejected, as in 0.4.0.
+- **Cost:** A switch of rules 5, and one more look-up in a link's cancel by label.

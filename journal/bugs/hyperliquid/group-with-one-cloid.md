@@ -6,9 +6,9 @@
 
 **Cause.** ccxt gives one cloid to every order of a group, and no two open orders of a link may share one.
 
-**Fix.** The entry keeps it, and [a pair with no entry shares it](cancel-left-half-a-pair.md). A gateway of release 0.4.0 cannot place such an exit again: it
+**Fix.** The entry keeps it, or else the first exit, whose cancel [ends the second too](cancel-left-half-a-pair.md). A gateway of release 0.4.0 cannot place such an exit again: it
 sends the cloid, which is taken, or names an order that has ended.
 
-**Cost.** A bracket's exits have no cloid.
+**Cost.** The other exits have no cloid.
 
 **Test.** `test_ccxt_places_a_group_that_has_one_cloid_and_only_once`, in `tests/hyperliquid/test_triggers.py`.

@@ -24,6 +24,13 @@ impl Label {
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).expect("it was made from text").trim_end_matches('\0')
     }
+
+    /// No two orders of a link share a label. So the second of a pair gets this, and a cancel by the first's ends both.
+    pub fn companion(self) -> Option<Self> {
+        let mut bytes = self.0;
+        *bytes.get_mut(self.as_str().len())? = b'+';
+        Some(Self(bytes))
+    }
 }
 
 impl FromStr for Label {

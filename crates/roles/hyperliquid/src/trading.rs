@@ -15,7 +15,6 @@ use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::stops::TriggerKind;
 use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -66,23 +65,18 @@ pub struct Trader<'a> {
     queries: Semaphore,
 }
 
-/// The link's open orders, by label. Only a pair shares one.
-type Labelled = HashMap<Label, Vec<(Key, Option<TriggerKind>)>>;
+/// The link's resting orders, by label.
+type Labelled = HashMap<Label, Key>;
 
 async fn labelled(account: &Account) -> Result<Labelled> {
     let resting = account.open_pages().await?.into_iter().flat_map(|(_, orders)| orders);
     let own = resting.filter(|it| it.name.sender == account.sender());
-    let mut labelled = Labelled::new();
-    for (label, order) in own.filter_map(|it| Some((it.label?, it))) {
-        labelled.entry(label).or_default().push((order.name.key, order.trigger.map(|it| it.kind)));
-    }
-    Ok(labelled)
+    Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
 }
 
-/// Of a pair, a modify means the order of its own kind. Otherwise it spares a stop-loss.
-fn to_replace(open: &[(Key, Option<TriggerKind>)], asked: &actions::Order) -> Option<Key> {
-    let kind = if let Kind::Trigger { tpsl, .. } = asked.kind { Some(tpsl.into()) } else { None };
-    open.iter().max_by_key(|it| (it.1 == kind, it.1 != Some(TriggerKind::Stop))).map(|it| it.0)
+/// A cancel by this label would then end the other exit of a pair too, which a modify must not.
+fn has_companion(open: &Labelled, label: Label) -> bool {
+    label.companion().is_some_and(|it| open.contains_key(&it))
 }
 
 impl<'a> Trader<'a> {
@@ -180,9 +174,9 @@ impl<'a> Trader<'a> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
         let ran = self.signed.send(keys, &forms).await?;
         let (sent, mut status) = (&forms[ran.form], self.status(ran, asked).await?);
-        // No cancel by the shared cloid would reach this stop.
+        // The shared cloid names another order.
         if let (Status::Resting { cloid, .. }, Action::PlaceStop(stop)) = (&mut status, sent) {
-            cloid.take_if(|_| stop.0.label.is_none());
+            cloid.take_if(|_| stop.0.label != asked.cloid.map(|it| it.0));
         }
         Ok(status)
     }
@@ -240,14 +234,20 @@ impl<'a> Trader<'a> {
         let (status, cancel) = match *oid {
             OrderName::Oid(oid) => {
                 let old = own_key(oid)?;
-                (self.send(item, order, Ties::replacing(old)).await, Action::Cancel { order: old })
+                (self.send(item, order, Ties::replacing(old)).await, Some(Action::Cancel { order: old }))
             }
             OrderName::Cloid(Cloid(label)) => (
                 Box::pin(self.modify_labelled(item, label, order)).await,
-                Action::CancelLabelled(Box::new(label)),
+                match has_companion(&self.open, label) {
+                    true => self.open.get(&label).map(|&order| Action::Cancel { order }),
+                    false => Some(Action::CancelLabelled(Box::new(label))),
+                },
             ),
         };
-        if !order.is_trigger() && status.as_ref().is_err_and(|failure| failure.is_of_terms) {
+        if !order.is_trigger()
+            && status.as_ref().is_err_and(|failure| failure.is_of_terms)
+            && let Some(cancel) = cancel
+        {
             Box::pin(self.signed.effect(item, cancel)).await?;
         }
         status
@@ -258,13 +258,12 @@ impl<'a> Trader<'a> {
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
         let key = self.signed.keys.of_order(item, 0);
         self.order(asked)?;
-        let ran =
-            match self.open.get(&label).and_then(|open| to_replace(open, asked)).filter(|&old| old != key) {
-                Some(old) => {
-                    self.signed.claim_as(key, &self.forms(asked, Ties::replacing(old))?).await?.map(Some)
-                }
-                None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
-            };
+        let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
+            Some(old) => {
+                self.signed.claim_as(key, &self.forms(asked, Ties::replacing(old))?).await?.map(Some)
+            }
+            None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
+        };
         let ran = match ran {
             Some(ran) => ran,
             None => self.first_outcome(key, asked).await?,
@@ -321,7 +320,9 @@ impl<'a> Trader<'a> {
             self.account.has_let_go(label).await.unwrap_or(false)
         };
         let open = self.open_after.get_or_init(read).await;
-        if open.as_ref().is_some_and(|open| !open.contains_key(&label)) && Box::pin(has_let_go).await {
+        if open.as_ref().is_some_and(|open| !open.contains_key(&label) && !has_companion(open, label))
+            && Box::pin(has_let_go).await
+        {
             match Box::pin(self.signed.other(item, Action::CancelLabelled(Box::new(label)))).await {
                 Ok(Effect::Swept { orders: 0 }) => return self.foreign.why_absent(label).await,
                 Ok(_) => {

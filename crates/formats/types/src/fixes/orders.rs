@@ -6,6 +6,8 @@ fixes! {
     AmendmentCountsStopsFills,
     /// A stop that awaits its entry outlives a sweep if that entry does.
     BracketOutlivesSweep,
+    /// A link's cancel by label also ends the order that has that label's companion.
+    CancelEndsCompanion,
     /// A cancel-many is judged by the roles that its sender had when it ran.
     CancelKeepsItsAuthority,
     /// An owner's cancel knows of an agent's order for as long as its key lives, though the grant has ended.
@@ -34,8 +36,6 @@ fixes! {
     LiquidationRecordsMark,
     /// A stop is armed at once if an earlier order of its entry's chain has opened the position.
     MovedStopStaysArmed,
-    /// A link's order may have the label of its pair.
-    PairSharesLabel,
     /// A stop that was cancelled first leaves the order that it was to replace.
     RejectedStopReplacesNothing,
     /// An order that replaces a stop removes its resting pair, as firing does.

@@ -36,8 +36,7 @@ fn is_rejected(state: &FullOrder) -> bool {
 
 impl Account {
     /// An order that is cancelled while it is queued frees its cloid at once, but is recorded as rejected only at a seal,
-    /// perhaps after the next order with that cloid. So a rejected order hides none that has a later key, or is of the same
-    /// request.
+    /// perhaps after the next order with that cloid. So a rejected order hides none that has a later key.
     async fn newest_with(
         &self,
         label: Label,
@@ -52,8 +51,7 @@ impl Account {
             rows.retain(|row| !is_left_out(row));
             let accepted = rows.iter().position(|row| !is_rejected(&row.item));
             rows.truncate(accepted.map_or(usize::MAX, |at| at + 1));
-            let rank = |row: &Row<FullOrder>| (key(row).created(), !is_rejected(&row.item), key(row));
-            *rows = Vec::from_iter(rows.iter().copied().max_by_key(rank));
+            *rows = Vec::from_iter(rows.iter().copied().max_by_key(key));
             // No block has a key from further in the future.
             accepted.is_some() || rows.iter().any(|row| reached + KEY_FUTURE_MS < key(row).created())
         };

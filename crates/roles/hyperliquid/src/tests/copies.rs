@@ -100,23 +100,13 @@ impl Rig {
         grouping: Grouping,
         expires_after: Option<UnixMillis>,
     ) -> Vec<Result<Status, Failure>> {
-        self.place_as(grouping, expires_after, None).await
-    }
-
-    async fn place_as(
-        &self,
-        grouping: Grouping,
-        expires_after: Option<UnixMillis>,
-        cloid: Option<Cloid>,
-    ) -> Vec<Result<Status, Failure>> {
         let entry = json!({ "a": 0, "b": true, "p": "1000", "s": "1", "r": false, "t": { "limit": { "tif": "Gtc" } } });
         let exits = [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
             let trigger = json!({ "isMarket": true, "triggerPx": price, "tpsl": tpsl });
             json!({ "a": 0, "b": false, "p": price, "s": "1", "r": true, "t": { "trigger": trigger } })
         });
         let orders = matches!(grouping, Grouping::NormalTpsl).then_some(entry).into_iter().chain(exits);
-        let mut orders: Vec<actions::Order> = serde_json::from_value(orders.collect()).unwrap();
-        orders.iter_mut().for_each(|order| order.cloid = cloid);
+        let orders: Vec<actions::Order> = serde_json::from_value(orders.collect()).unwrap();
         let signed = signed(&self.account.link.channel, expires_after);
         Trader::to_place(&signed, &self.account, &orders).await.unwrap().place_all(&orders, grouping).await
     }
@@ -239,33 +229,50 @@ async fn a_market_stop_is_placed_once_by_gateways_on_both_sides_of_an_upgrade() 
     }
 }
 
-impl Rig {
-    /// Which exits of a bracket with one cloid are answered with it, and which have it.
-    async fn place_bracket_of_one_cloid(&self) -> [Vec<bool>; 2] {
-        let said = self.place_as(Grouping::NormalTpsl, None, Some(cloid(1))).await;
-        let is_told = |status: &_| matches!(status, Ok(Status::Resting { cloid: Some(_), .. }));
-        let have_it =
-            lock(&self.venue).ran.values().filter_map(|it| Some(it.stop()?.label.is_some())).collect();
-        [said[1..].iter().map(is_told).collect(), have_it]
-    }
+fn exits_of_one_cloid() -> [actions::Order; 2] {
+    [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
+        let kind = json!({ "trigger": { "isMarket": true, "triggerPx": price, "tpsl": tpsl } });
+        let exit = json!({ "a": 0, "b": false, "p": price, "s": "1", "r": true, "t": kind, "c": cloid(1).0.to_string() });
+        serde_json::from_value::<actions::Order>(exit).unwrap()
+    })
 }
 
-/// A gateway of release 0.4.0 would place a resend again. So all have the cloid, and the engine rejects the second.
+/// A gateway of release 0.4.0 would place a resend again. So both have the cloid, and the engine rejects the second.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: both have it")]
-async fn known_issue_before_finalize_only_the_entry_of_a_bracket_keeps_a_shared_cloid() {
-    let [_, have_it] = Rig::new(|_, _| None).await.place_bracket_of_one_cloid().await;
-    assert_eq!(have_it.len(), 2);
-    assert_eq!(have_it, [false; 2], "known issue: both have it");
+async fn known_issue_before_finalize_only_one_exit_of_a_pair_keeps_a_shared_cloid() {
+    let (rig, exits) = (Rig::new(|_, _| None).await, exits_of_one_cloid());
+    let signed = signed(&rig.account.link.channel, None);
+    let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
+    trader.place_all(&exits, Grouping::PositionTpsl).await;
+    let have_it =
+        Vec::from_iter(lock(&rig.venue).ran.values().map(|it| it.stop().unwrap().label == Some(cloid(1).0)));
+    assert!(have_it.len() == 2 && have_it[0]);
+    assert!(!have_it[1], "known issue: both have it");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_says_so() {
-    for (are_finalized, have_it) in [([false, true], true), ([true, false], false)] {
+    let exits = exits_of_one_cloid();
+    for (are_finalized, have_cloids) in [([false, true], [true, true]), ([true, false], [true, false])] {
         let rig = Rig::new(|_, _| None).await;
+        let signed = signed(&rig.account.link.channel, None);
         for is_finalized in are_finalized {
             rig.set_finalized(is_finalized).await;
-            assert_eq!(rig.place_bracket_of_one_cloid().await, [[have_it; 2]; 2]);
+            let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
+            let said = trader.place_all(&exits, Grouping::PositionTpsl).await;
+            assert!(
+                said.iter()
+                    .map(|it| matches!(it, Ok(Status::Resting { cloid: Some(_), .. })))
+                    .eq(have_cloids)
+            );
+            assert!(
+                lock(&rig.venue)
+                    .ran
+                    .values()
+                    .map(|it| it.stop().unwrap().label == Some(cloid(1).0))
+                    .eq(have_cloids)
+            );
         }
     }
 }

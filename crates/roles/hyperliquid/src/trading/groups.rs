@@ -79,8 +79,9 @@ impl Trader<'_> {
         for (item, exit) in (first..).zip(exits) {
             let pair = statuses.first().and_then(key_if_open);
             // ccxt gives one cloid to all of a group.
-            let shares_cloid =
-                entry.is_some() && exit.cloid.zip(orders[0].cloid).is_some_and(|(own, its)| own.0 == its.0);
+            let has_cloid_of =
+                |at: usize| exit.cloid.zip(orders[at].cloid).is_some_and(|(own, its)| own.0 == its.0);
+            let shares_cloid = entry.is_some() && has_cloid_of(0) || pair.is_some() && has_cloid_of(first);
             let send = || self.send(item, exit, Ties { replaces: None, entry, pair, shares_cloid });
             match if entry.and(pair).is_some() { outwait_throttle(send).await } else { send().await } {
                 Err(failure) if !failure.is_final() && statuses.is_empty() => return Err(failure),

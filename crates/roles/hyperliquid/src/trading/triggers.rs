@@ -7,6 +7,7 @@ use tidewater_types::{Key, Order, Price, Side, TimeInForce};
 use super::Trader;
 use crate::actions::{self, Kind, Tpsl};
 use crate::failure::{Failure, Result};
+use crate::names::Cloid;
 
 /// What Hyperliquid allows a market trigger order.
 const MOST_SLIPPAGE_BPS: u64 = 1_000;
@@ -17,7 +18,7 @@ pub struct Ties {
     pub replaces: Option<Key>,
     pub entry: Option<Key>,
     pub pair: Option<Key>,
-    /// Its entry has its cloid, and keeps it. A cancel of that ends its exits too.
+    /// Its entry or its pair has its cloid, which only one order can have.
     pub shares_cloid: bool,
 }
 
@@ -33,12 +34,6 @@ pub enum Release {
     This,
     /// Release 0.4.0 rounded slippage up, and left no shared cloid out.
     Last,
-}
-
-impl From<Tpsl> for TriggerKind {
-    fn from(tpsl: Tpsl) -> Self {
-        if matches!(tpsl, Tpsl::Sl) { Self::Stop } else { Self::TakeProfit }
-    }
 }
 
 /// Clients give a market order's worst price. Some just repeat the trigger, and so get the most.
@@ -78,13 +73,15 @@ impl Trader<'_> {
             (order.time_in_force, order.price) =
                 (TimeInForce::Market, slippage_bps(order.side, price, order.price, release));
         }
-        let kind = tpsl.into();
+        let kind = if matches!(tpsl, Tpsl::Sl) { TriggerKind::Stop } else { TriggerKind::TakeProfit };
         let (Ties { replaces, entry, pair, shares_cloid }, whole_position) =
             (ties, order.reduce_only && order.size.0 == 0);
-        let (trigger, label) = (
-            Trigger { kind, price, entry, pair, whole_position },
-            asked.cloid.filter(|_| !shares_cloid || release == Release::Last).map(|it| it.0),
-        );
+        let trigger = Trigger { kind, price, entry, pair, whole_position };
+        let label = asked.cloid.and_then(|Cloid(label)| match shares_cloid && release == Release::This {
+            false => Some(label),
+            // An exit ends with its entry anyway.
+            true => label.companion().filter(|_| entry.is_none()),
+        });
         let stop =
             Stop { order, trigger, replaces, deadline: Some(self.signed.keys.tag()), label, expires: None };
         // A gateway would refuse it, but a refusal does not say that every copy fares alike.

@@ -4,7 +4,7 @@ use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::fixes::OrderFix;
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::{AccountId, Entry, Key, Rejection};
+use tidewater_types::{AccountId, Entry, Rejection};
 
 use crate::Engine;
 use crate::block::name_of;
@@ -14,13 +14,7 @@ use crate::messages::claim::Claim;
 
 impl Engine {
     /// One message can cancel all that share a label, so they are no more than a cancel-many may name.
-    pub(super) fn attach_label(
-        &mut self,
-        order: Incoming,
-        label: Label,
-        pair: Option<Key>,
-        claim: &mut Claim,
-    ) {
+    pub(super) fn attach_label(&mut self, order: Incoming, label: Label, claim: &mut Claim) {
         let name @ OrderRef { sender, key } = order.name;
         self.trading().clear_ended_labelled(sender, label);
         let labelled = Candidate {
@@ -31,7 +25,7 @@ impl Engine {
             claim.veto = claim.veto.or(Some(Rejection::CancelledFirst));
             // While it is queued, an order that replaces it must find it gone.
             _ = self.desk().cancel_early(sender, key);
-        } else if self.repeats_label(&order, label, pair) {
+        } else if self.repeats_label(&order, label) {
             claim.veto = claim.veto.or(Some(Rejection::AlreadyExists));
         } else if self.books.labels().count(sender, label) >= self.room_under(label, &order, claim) {
             claim.veto = claim.veto.or(Some(Rejection::TooManyOrders));
@@ -49,26 +43,13 @@ impl Engine {
     }
 
     /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label
-    /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing. Nor does a pair, so
-    /// that one cancel ends both.
-    fn repeats_label(&self, order: &Incoming, label: Label, pair: Option<Key>) -> bool {
+    /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing.
+    fn repeats_label(&self, order: &Incoming, label: Label) -> bool {
         let (sender, old) = (order.name.sender, order.after.copied());
-        if !self.access.is_link(sender) {
-            return false;
-        }
-        let pair_of = |key| self.books.stops().get(OrderRef { sender, key })?.trigger.pair;
-        // Ties have passed to a plain order by now, but not yet to a stop.
-        let is_pair = |key| {
-            let is_named = pair.or_else(|| pair_of(old?)) == Some(key);
-            (is_named || pair_of(key) == Some(order.name.key)) && self.block.has(OrderFix::PairSharesLabel)
-        };
-        let is_other =
-            |key| Some(key) != old && !self.keys.is_queued_and_cancelled(sender, key) && !is_pair(key);
-        let holders = || self.books.labels().keys(sender, label);
-        holders().any(is_other)
-            || old.is_none()
-                && self.access.links().held_until(sender, label) > self.clock.now()
-                && !holders().any(is_pair)
+        let is_other = |key| Some(key) != old && !self.keys.is_queued_and_cancelled(sender, key);
+        self.access.is_link(sender)
+            && (self.books.labels().keys(sender, label).any(is_other)
+                || old.is_none() && self.access.links().held_until(sender, label) > self.clock.now())
     }
 
     /// The message has its outcome. Its label is recorded, and kept only if an order rests under it.

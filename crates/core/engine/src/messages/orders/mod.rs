@@ -32,7 +32,7 @@ impl Engine {
             self.succeed(order, &legacy, replaced, claim);
         }
         if let Some(label) = label {
-            self.attach_label(*order, label, None, claim);
+            self.attach_label(*order, label, claim);
         }
     }
 

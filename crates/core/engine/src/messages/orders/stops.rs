@@ -41,7 +41,7 @@ impl Engine {
         };
         let legacy = self.legacy_for(&order);
         if let Some(label) = stop.label.or(legacy.and_then(|it| it.label)) {
-            self.attach_label(order, label, stop.trigger.pair, &mut claim);
+            self.attach_label(order, label, &mut claim);
         }
         let checked = self.check_stop(&order, stop, claim);
         let ends_both =

@@ -1,5 +1,6 @@
 mod amendment_counts_stops_fills;
 mod bracket_outlives_sweep;
+mod cancel_ends_companion;
 mod cancel_keeps_its_authority;
 mod cancel_knows_former_agents;
 mod cancel_many_names_sender;
@@ -14,7 +15,6 @@ mod limit_is_kept;
 mod links_cancel_wins_tie;
 mod liquidation_records_mark;
 mod moved_stop_stays_armed;
-mod pair_shares_label;
 mod rejected_stop_replaces_nothing;
 mod replaced_stop_ends_pair;
 mod replacement_shares_label;
