@@ -8,6 +8,8 @@ them in page faults for up to two fifths of a tenth of a second. Release 0.4.0 d
 
 **Fix.** Rows lie in pages of 128, and never move. The tables hold only their places.
 
+The workload then passed in both runs, of which one had 17% of the host stolen.
+
 **Cost.** One more step from a busy holder to its row. A period's end reads the places of the holders that have fallen silent.
 
 **Tests.** `a_crowd_that_stays_has_one_place_for_each_row`, and the workload.
