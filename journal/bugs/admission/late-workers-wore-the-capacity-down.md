@@ -21,3 +21,8 @@ later than they are at half the load.
 next began at half of the last. Now only a standing backlog of theirs interrupts it, and it goes on afterwards
 (`late_workers_keep_their_capacity_though_executors_stall_now_and_then`). A new leader also began with no backlog, and so raised a lower
 figure to 100,000 (`a_new_leader_does_not_raise_the_figure_*`).
+
+**A third cause.** On a loaded host the original script still failed in three runs of seven. The two whose logs I read had changes of leader, and with forced changes it failed
+twice in two. A new leader knew of no rate that the workers had carried, so its trial was at 0, and the figure fell as before the fix. It now takes the figure that it finds for that of
+its first trial. Halving that would have worn the figure down at each change. So full workers get their next cut up to 0.8 s later after a change of leader, unless their backlog
+passes 1 s (`late_workers_keep_their_capacity_though_leaders_change`, `a_new_leader_still_relieves_workers_whose_backlog_grows`).

@@ -101,7 +101,7 @@ impl CapacityFinder {
             unused_s: 0.0,
             unthrottled_us: None,
             speed_per_s: committed.map(|per_s| f64::from(per_s) / MOST_PART),
-            workers: LateWorkers::default(),
+            workers: LateWorkers::after(committed.unwrap_or(0).into()),
         }
     }
 

@@ -33,10 +33,17 @@ pub struct LateWorkers {
     /// The backlog that they have at any load.
     idle_s: f64,
     carried_per_s: f64,
+    /// The figure at which their backlog is watched.
+    trial_per_s: f64,
     trial: Option<Trial>,
 }
 
 impl LateWorkers {
+    /// For a new leader. The figure that it finds may be that of a trial, so its own first trial goes no lower.
+    pub fn after(committed_per_s: f64) -> Self {
+        Self { carried_per_s: committed_per_s, trial_per_s: committed_per_s, ..Self::default() }
+    }
+
     /// The part of their backlog that may come from the load.
     pub fn queue_us(&mut self, span_s: f64, backlog_us: Micros) -> Micros {
         self.idle_s -= (self.idle_s - VARIES * seconds(backlog_us)).max(0.0) * span_s / FORGET_S;
@@ -49,7 +56,7 @@ impl LateWorkers {
     }
 
     fn begin(&mut self, done_per_s: f64) {
-        (self.carried_per_s, self.trial) = (done_per_s, None);
+        (self.carried_per_s, self.trial_per_s, self.trial) = (done_per_s, TRIAL_PART * done_per_s, None);
     }
 
     /// They keep up with this rate.
@@ -59,7 +66,7 @@ impl LateWorkers {
 
     /// While they are behind: the figure to use for the one that is `wanted`, and the least that their speed is.
     pub fn try_figure(&mut self, span_s: f64, wanted_per_s: f64, load: Load) -> (f64, f64) {
-        let (trial_per_s, backlog_s) = (TRIAL_PART * self.carried_per_s, seconds(load.workers_us));
+        let (trial_per_s, backlog_s) = (self.trial_per_s, seconds(load.workers_us));
         if backlog_s > MOST_S || wanted_per_s > trial_per_s && self.trial.is_none() {
             self.trial = None;
             return (wanted_per_s, 0.0);

@@ -304,6 +304,38 @@ fn late_workers_keep_their_capacity_though_executors_stall_now_and_then() {
     }
 }
 
+/// A host that makes workers late makes leaders change too.
+#[test]
+fn late_workers_keep_their_capacity_though_leaders_change() {
+    for term_ms in [500, 1_200, 2_000] {
+        let (mut finder, mut figure) = (CapacityFinder::new(0, PACE_US, None), None);
+        for ms in 0..10_000 {
+            if ms % term_ms == 0 {
+                finder = CapacityFinder::new(1_000 * ms, PACE_US, figure);
+            }
+            let done_per_s = figure.unwrap_or(u32::MAX).min(1_000_000);
+            assert!(done_per_s >= 450_000, "terms of {term_ms} ms took it to {done_per_s} in {ms} ms");
+            let load =
+                tidewater_admission::Load { workers_us: 220_000, done_per_s, busy_part: 0.5, ..THROTTLING };
+            figure = finder.step(1_000 * ms, load);
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_still_relieves_workers_whose_backlog_grows() {
+    let (mut finder, mut done_per_s, mut workers_us) =
+        (CapacityFinder::new(0, PACE_US, Some(500_000)), 500_000, 150_000);
+    for ms in 0..4_000 {
+        let load = tidewater_admission::Load { workers_us, done_per_s, busy_part: 0.5, ..THROTTLING };
+        done_per_s = finder.step(1_000 * ms, load).unwrap_or(1_000_000);
+        // They carry 400,000.
+        workers_us = (workers_us + u64::from(done_per_s) / 400).saturating_sub(1_000);
+        assert!(workers_us < 500_000, "a backlog of {workers_us} us after {ms} ms");
+    }
+    assert!(workers_us < 100_000, "{workers_us} us are left");
+}
+
 #[test]
 fn a_new_leader_does_not_raise_the_figure_of_a_venue_that_is_far_behind() {
     let load = tidewater_admission::Load { backlog_us: 1_500_000, done_per_s: 20_000, ..THROTTLING };
