@@ -54,3 +54,4 @@
 | Tiny shares passed the capacity while their debts grew | [tiny-debts-hid-an-excess](tiny-debts-hid-an-excess.md) |
 | A holder of great weight was held back with the tiny shares around it | [tiny-shares-held-back-a-large-one](tiny-shares-held-back-a-large-one.md) |
 | A crowd that woke at once stopped every worker | [waking-crowd-stopped-every-worker](waking-crowd-stopped-every-worker.md) |
+| Workers whose turns were long never raised a level again | [long-turns-froze-the-level](long-turns-froze-the-level.md) |

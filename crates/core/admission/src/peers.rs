@@ -161,8 +161,8 @@ impl Admission {
         let (mut venue, silence_us) = (own.clone(), SILENCE_US + self.step_us());
         self.siblings.retain(|_, (at_us, _)| now_us <= *at_us + silence_us);
         self.siblings.values().for_each(|(_, sibling)| venue.add(sibling));
-        // A pause empties the windows, and all that gathered in it would pass.
-        if span_us > PAUSE_US / 2 && now_us < self.outgoing.lasts_until_us {
+        // A pause empties the windows, and all that gathered in it would pass. Long turns do not, and may go on for ever.
+        if span_us > PAUSE_US / 2 && !has_long_turns && now_us < self.outgoing.lasts_until_us {
             self.blind_until_us = now_us + PAUSE_US;
         }
         let before = self.forecast.classes;

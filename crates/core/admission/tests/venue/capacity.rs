@@ -376,3 +376,24 @@ fn workers_whose_every_turn_is_as_long_as_a_pause_throttle_a_flood_and_nothing_l
         assert!(expected_per_s.contains(&passed_per_s), "{passed_per_s} of {offered_per_s} passed");
     }
 }
+
+#[test]
+fn workers_whose_turns_are_long_follow_a_capacity_that_rises() {
+    let layout =
+        Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: PACE_US };
+    for turn_ms in [55, 125] {
+        let (mut worker, mut passed) = (Admission::new(&layout, Shard(0)), 0);
+        let turns = 1_000 / turn_ms;
+        for turn in 1..=4 * turns {
+            worker.set_working_capacity(Some(if turn <= 2 * turns { 100_000 } else { 200_000 }));
+            for holder in (10..210).cycle().take(400 * turn_ms as usize) {
+                let offer = Offer::new(HolderId(holder), SenderId(holder), Class::Make, 1);
+                passed += u32::from(worker.admit(turn * turn_ms * 1_000, offer).is_ok() && turn > 3 * turns);
+            }
+            worker.tick(turn * turn_ms * 1_000);
+        }
+        // One turn passes no more than 100 ms of a share.
+        let least = 180_000 * 100 / turn_ms.max(100) as u32;
+        assert!((least..=220_000).contains(&passed), "{passed} passed a second, in turns of {turn_ms} ms");
+    }
+}
