@@ -19,15 +19,28 @@ These are single runs of copies, on 32 cores. Each has a lower `capacity` and no
 | `connections` | 500,000 | 8 | `late` 31,021, all as counted at the client | 2,507 | 1.8 |
 | The same, with `failover = false` for quiet senders and owners | 500,000 | 8 | Passed | 133 | 1.0 |
 | `peak-hour`, beside other load | 250,000 | 12 | Not carried: about 140,000 ran a second, and all four promises broke | 21,365 | 0.7 |
+| `peak-hour`, alone, with disks in memory | 500,000 | 14 | Passed | 92 | 1.5 |
+| `peak-hour-restart`, the same, with its kill at 6.5 s | 500,000 | 26 | Passed. The replica was ready 10 s after its start | 106 | 0.6 |
 
 - `connections` is a herd. After a burst of 200 ms, workers judged 8 of 15 gateways slow, and clients were logging in elsewhere for 4 s.
 - In `peak-hour` the quiet holders alone send 155,000 a second. Most of that is within its share at any capacity, so slower executors only fall behind.
-- `peak-hour-restart` was not run.
 
 ## The rate halves once throttling begins
 
 In `saturated` the executors ran 857,000 a second just before, and about 420,000 after. They were 90 to 100% busy in both, so the finder was not
 holding them back: each message cost more. I did not find why, since both profiles were of a crowded machine.
+
+That is not so on every host, and the fixes since release 0.4.0 did not bring it. These runs had their disks in memory, and up to 3% stolen.
+
+| `saturated` | release 0.4.0 | with those fixes |
+|---|---|---|
+| Alone | About 900,000 a second, and `late` 101 | All 1,580,000 a second in both runs, with no breach. They exit 1, since nobody was throttled |
+| Beside a release build | About 290,000, with `unfair` 76, `wrongly_throttled` 149, `late` 88 and a stall | About 300,000 while the build ran, with `unfair` 65 and `wrongly_throttled` 174 |
+
+The `unfair` cases that were printed are the venue's, for admitting less than the file's floor of 480,000. One earlier run had 317, which is more than there are windows, so
+holders' shares were uneven in it too. That did not recur, and its cause is unknown.
+
+Alone on that host, `tenfold` passed its one run, at a capacity of 770,000 to 920,000. Quiet cancels' p99 was 245 ms in the flood's first second, against 28.
 
 ## Workers that are full
 

@@ -8,7 +8,7 @@ them in page faults for up to two fifths of a tenth of a second. Release 0.4.0 d
 
 **Fix.** Rows lie in pages of 128, and never move. The tables hold only their places.
 
-The workload then passed in both runs, of which one had 17% of the host stolen.
+The workload then passed three runs of four, one of them with 17% of the host stolen. The other had 11% stolen, and one late message.
 
 **Cost.** One more step from a busy holder to its row. A period's end reads the places of the holders that have fallen silent.
 

@@ -19,6 +19,8 @@ The story's fault ends when its last primary, worker and gateway runs, and the r
 | Between continents | It needs [seven round trips in turn](../ordering/restart-had-750-ms-more.md) at best, and four are allowed | `between_continents` | Eight round trips |
 | With a long replay | An outcome needs the state. [The options](../../checks-put-back.md) are unchanged | `on_slow_machines` | The replay, and 250 ms |
 
+On real processes `fault-kill-all` stalled for 672 and 819 ms, and `fault-no-quorum` for 386. `scripts/workloads` bounds both.
+
 The first two would be quicker only by giving up what keeps a cold start from [forking](../../cold-start-forks.md).
 
 Random seeds draw the same story. Its old allowance is now the bound of the known issue: a stall that begins with such a restart and ends within it is
