@@ -11,4 +11,5 @@ that for its speed, so the next cut began from there.
 
 **Cost.** A worker that is paused twice in a row may pass more of a flood, which the engine then refuses.
 
-**Test:** `workers_whose_turns_are_long_follow_a_capacity_that_rises`, in which 103,800 of 200,000 passed.
+**Test:** `workers_whose_turns_are_long_follow_a_capacity_that_rises`, in which 103,800 of 200,000 passed. With this fix and that for changes of leader, the script
+was right in eight runs of eight on a loaded host, four of them with forced changes.
