@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use tidewater_archive::spans::Mark;
-use tidewater_archive::{Archive, Catalog, Kind, Piece, SPANS};
+use tidewater_archive::{Archive, Catalog, SPANS};
 use tidewater_archivist::{Named, Which, join_epochs, join_recent, stored_folders};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::{ClusterFile, Store};
@@ -64,8 +64,7 @@ pub fn remark_on_the_store<'a>(names: impl Iterator<Item = &'a String> + Clone) 
         names.clone().filter_map(|it| Mark::parse(it)).max().unwrap_or_default(),
         Catalog::of(&Vec::from_iter(names.map(|it| (it.clone(), 0)))),
     );
-    let has_all = |kind| held.covers(Piece::new(kind, u64::from(kind != Kind::Fates)..mark.end(kind)));
-    if !Kind::ALL.into_iter().all(has_all) {
+    if !mark.is_covered_by(&held) {
         remark(format_args!("This archive relies on the store for the blocks up to {}.", mark.height));
     }
 }

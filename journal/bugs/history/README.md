@@ -102,3 +102,4 @@
 | `verify` called a sound replica a mismatch, and `export` of one failed now and then | [sound-replica-was-a-mismatch](sound-replica-was-a-mismatch.md) |
 | `verify` and `export` passed over stored blocks before a gap in the records alone | [stored-blocks-were-passed-over](stored-blocks-were-passed-over.md) |
 | The backup of a replica that had died long ago exited 0 | [backup-of-a-dead-replica](backup-of-a-dead-replica.md) |
+| After a restore, `backup` and `verify` passed an archive follower that had a gap | [restored-archive-kept-a-replicas-mark](restored-archive-kept-a-replicas-mark.md) |

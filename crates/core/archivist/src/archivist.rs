@@ -377,6 +377,7 @@ impl Archivist {
         (history.stored.lacks_room, history.stored.is_disk_low) =
             (!self.space.has_spare_room(), self.space.is_low);
         history.stored.may_fill_holes = self.conditions.is_finalized;
+        history.drop_needless_marks();
         let may_add = match self.conditions.awaited_input {
             _ if is_reclaiming => MayAdd::Nothing,
             _ if !self.space.is_low && !history.awaits_spans(height.number()) => MayAdd::Anything,

@@ -9,7 +9,7 @@ use tidewater_types::{Digest, Epoch, Height, UnixMillis, codec};
 
 use super::RowsFile;
 use crate::table::invalid;
-use crate::{Kind, Piece, attempt_prefix};
+use crate::{Catalog, Kind, Piece, attempt_prefix};
 
 const MAGIC: [u8; 7] = *b"TWSPAN\x01";
 const MARK_PREFIX: &str = "stored-";
@@ -50,6 +50,12 @@ impl Mark {
     /// The first block's number, or the first keys' time, that lies beyond it.
     pub fn end(self, kind: Kind) -> u64 {
         if kind == Kind::Fates { self.fates_end } else { self.number() + 1 }
+    }
+
+    /// Whether these pieces hold all that lies before it.
+    pub fn is_covered_by(self, pieces: &Catalog) -> bool {
+        let has_all = |kind| pieces.covers(Piece::new(kind, u64::from(kind != Kind::Fates)..self.end(kind)));
+        Kind::ALL.into_iter().all(has_all)
     }
 
     /// Of the empty file by which a node remembers it.

@@ -65,6 +65,14 @@ impl History {
         self.stored.mark = marks.filter(is_true).max().unwrap_or_default();
     }
 
+    /// A node that keeps everything may have a replica's mark, from a restore. Once it has those blocks, that would only excuse their loss.
+    pub fn drop_needless_marks(&mut self) {
+        let StoredPast { cache: None, files, .. } = &mut self.stored else { return };
+        for mark in files.extract_if(.., |mark| mark.is_covered_by(&self.local.sound)) {
+            self.background.remove(&mark.name());
+        }
+    }
+
     /// `mark` must be on this node's chain.
     pub fn adopt_mark(&mut self, mark: Mark) {
         if self.stored.cache.is_none() {

@@ -311,6 +311,26 @@ fn stored_blocks_before_a_gap_in_the_records_alone_are_read_if_the_gap_can_be_ru
     assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(_))));
 }
 
+#[test]
+fn a_node_that_keeps_everything_leaves_nothing_to_the_store_once_it_has_all() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_500, 1);
+    let disk = world.kill(executor(0));
+    let archive = Archive::open(Arc::new(disk.clone())).unwrap();
+    let lost = archive.catalog.pieces(Kind::Input).nth(1).unwrap().0;
+    // As from the backup of a replica.
+    let mark = Mark::new(&archive.header(Height(lost.end)).unwrap(), 0);
+    disk.handle().put(&mark.name(), Box::new(|_| Ok(())));
+    disk.settle();
+    let everything = tidewater_executor::Retention { everything: true, ..frequent() };
+    world.start_replica(0, everything, disk);
+    world.trade_ms(2_000, 1);
+    let disk = world.kill(executor(0));
+    check(&disk, None, None).unwrap();
+    remove(&disk, &lost.name());
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(_))));
+}
+
 /// With few snapshots, the fates go long before the blocks that a restart needs.
 #[test]
 fn a_replica_with_a_store_verifies_at_any_time() {
