@@ -10,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 from audit import plants
-from audit.checks import SAFETY, SERVICE, Check
+from audit.checks import EXPECTED_TO_FAIL, SAFETY, SERVICE, Check
 from audit.checks.service import cold_starts
 from audit.history import History
 from audit.plants import Result
@@ -48,14 +48,16 @@ def _judge(record: Path, checks: list[Check], unsown: Plants) -> tuple[bool, Pla
         print("cold starts, in seconds:", *(f"{s:.2f}" for s in timed))
     found = {check: list(check(history)) for check in checks}
     for check, violations in found.items():
-        print(f"{check.__name__:22}{len(violations)}", *violations[:EXAMPLES], sep="\n    ")
+        count = f"{len(violations)}{', a known issue' if check in EXPECTED_TO_FAIL else ''}"
+        print(f"{check.__name__:22}{count}", *violations[:EXAMPLES], sep="\n    ")
     results = dict(plants.sow(history, found, unsown))
     unsown = [it for it in unsown if results.get(it[1]) == Result.NOTHING_TO_SPOIL]
     passed = (Result.CAUGHT, Result.NOTHING_TO_SPOIL)
     missed = [plants.name(it) for it, result in results.items() if result not in passed]
     print(f"planted violations that were not caught: {missed or 'none'}")
     print(f"plants that found nothing to spoil: {[plants.name(it) for _, it in unsown] or 'none'}")
-    return not any(found.values()) and not missed, unsown
+    is_broken = any(found[check] for check in checks if check not in EXPECTED_TO_FAIL)
+    return not is_broken and not missed, unsown
 
 
 def main() -> int:

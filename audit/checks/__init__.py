@@ -62,7 +62,10 @@ SERVICE: list[Check] = [
     service.late,
     service.unfair,
     service.stalled,
+    service.stalled_start,
     service.cold_start,
     service.silent,
     timers.fair_timers,
 ]
+EXPECTED_TO_FAIL: list[Check] = [service.stalled_start]
+"""Their violations are printed, and fail no run. `cold_start` bounds this one."""

@@ -189,6 +189,14 @@ def stalled(history: History) -> Iterator[str]:
             yield f"block {block.header.height} came after {to_s - from_s:.3f} s, from {during}"
 
 
+def stalled_start(history: History) -> Iterator[str]:
+    """The same gap in a cold start, from when its last process has been started."""
+    for fault in faults_of(history):
+        gap_s = fault.resumed_s - fault.undone_s
+        if fault.what == "cold start" and gap_s > LONGEST_GAP_S:
+            yield f"the first block came {gap_s:.3f} s after every process had been started"
+
+
 def cold_starts(history: History) -> list[float]:
     """From the start of the first process, on the disk that it had, until the first block."""
     ends = (fault.resumed_s for fault in faults_of(history) if fault.what == "cold start")

@@ -32,11 +32,20 @@ def a_copy_is_left_in_doubt_until_it_expires(history: History) -> None:
     del history.ran[copy.name]
 
 
-@breaks(service.cold_start)
-def a_cold_start_takes_over_a_second(history: History) -> None:
+def _delay_a_cold_start(history: History, delay_ms: int) -> None:
     fault = next(fault for fault in faults_of(history) if fault.what == "cold start")
     for block in history.blocks.values():
-        block.header.time += 1001 * (block.header.time >= fault.undone_s * 1000)
+        block.header.time += delay_ms * (block.header.time >= fault.undone_s * 1000)
+
+
+@breaks(service.stalled_start)
+def a_cold_start_takes_longer_than_a_gap(history: History) -> None:
+    _delay_a_cold_start(history, 251)
+
+
+@breaks(service.cold_start)
+def a_cold_start_takes_over_a_second(history: History) -> None:
+    _delay_a_cold_start(history, 1001)
 
 
 @breaks(service.late)

@@ -10,6 +10,7 @@ and the contract is to be checked from outside.
 
 **Fix.** The gap counts from when the processes have been started, and the checker asks no node. `bench` no longer polls for that word.
 The story's fault ends when its last primary, worker and gateway runs, and the replay is the venue's own time. The report lists each stall.
+The audit, which left cold starts out, prints them as `stalled_start`. That is expected to fail, and its `cold_start` is the bound. It still judges no other return of a quorum.
 
 **What that shows.** Three kinds of start break `stalled`, and nothing else. They stay open:
 
