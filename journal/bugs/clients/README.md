@@ -45,3 +45,4 @@
 | With every relay lost, a subscriber kept changing its second gateway | [spare-changed-while-no-gateway-could-read](spare-changed-while-no-gateway-could-read.md) |
 | After an outage, a subscription over the limit still waited for ever | [subscription-waited-at-the-limit-after-an-outage](subscription-waited-at-the-limit-after-an-outage.md) |
 | After a failover, a book that was awaited briefly at a time never got its snapshot | [polled-book-never-got-its-snapshot](polled-book-never-got-its-snapshot.md) |
+| After a failover, a read could be older than a margin feed's update | [read-older-than-a-margin-update](read-older-than-a-margin-update.md) |

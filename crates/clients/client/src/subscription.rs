@@ -119,11 +119,14 @@ impl Subscription {
                     {
                         failed.unavailable.notify_one();
                     }
-                    lock(&link.told).note_sealed(&feed.connection, height);
-                    if matches!(update, Update::Tickers(_) | Update::FullTickers(_)) {
-                        lock(&link.told).note(&feed.connection, open_after(height));
+                    // A margin is read after the block that called for it.
+                    let shown =
+                        if let Update::Margin(view) = &update { view.height.max(height) } else { height };
+                    lock(&link.told).note_sealed(&feed.connection, shown);
+                    if matches!(update, Update::Tickers(_) | Update::FullTickers(_) | Update::Margin(_)) {
+                        lock(&link.told).note(&feed.connection, open_after(shown));
                     }
-                    self.cursor = Some(Height(height.0 + 1));
+                    self.cursor = Some(Height(shown.0 + 1));
                     (self.backoff, self.limit_wait) = (Backoff::new(), LONGEST_HELD);
                     return Ok((height, update));
                 }

@@ -12,7 +12,7 @@ from ._link import Link
 from ._time import Backoff
 from ._told import Told
 from .errors import QueryFailed
-from .streams import Tickers
+from .streams import Margin, Tickers
 from .views import Header
 
 U = TypeVar("U")
@@ -106,10 +106,14 @@ class Subscription(Generic[U]):
                 # Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
                 if failed and failed is self._link.current() and failed is not connection:
                     failed.unavailable.set()
-                self._link.hear(connection, reply.height, is_sealed=True)
-                if isinstance(reply.update, Tickers):
-                    self._link.hear(connection, reply.height + 1, is_sealed=False)
-                self.cursor, self._backoff, self._limit_wait_s = reply.height + 1, Backoff(), _LONGEST_HELD_S
+                # A margin is read after the block that called for it.
+                shown = max(
+                    reply.height, reply.update.margin.height if isinstance(reply.update, Margin) else 0
+                )
+                self._link.hear(connection, shown, is_sealed=True)
+                if isinstance(reply.update, Tickers | Margin):
+                    self._link.hear(connection, shown + 1, is_sealed=False)
+                self.cursor, self._backoff, self._limit_wait_s = shown + 1, Backoff(), _LONGEST_HELD_S
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()
             self._resume_at_s = time.monotonic() + self._backoff.next_wait_s()

@@ -68,6 +68,19 @@ async def test_a_query_waits_for_the_block_that_was_open_for_a_ticker(tmp_path: 
         await reads_only_from(sender, await venue.peers.get(), 111)
 
 
+async def test_nothing_is_older_than_the_view_in_a_margin_feed(tmp_path: Path) -> None:
+    sums = dict.fromkeys(("balance", "equity", "initial_margin", "maintenance_margin", "withdrawable"), "0")
+    update = {"type": "margin", "margin": {"account": 0, "height": 115, "positions": [], **sums}}
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        with await sender.watch_margin(0) as margins:
+            await peer.reply("feed", id=(await peer.request("subscribe"))["id"], height=110, update=update)
+            await anext(margins)
+        await peer.socket.close()
+        await reads_only_from(sender, await venue.peers.get(), 116)
+        assert margins.cursor == 116
+
+
 async def test_a_snapshot_waits_for_the_block_of_an_outcome(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, first, second = await venue.login_at_both()

@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tidewater_client::Sender;
 use tidewater_types::client::{Reply, Request, Topic, Update};
+use tidewater_types::margin::MarginView;
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Fate, Height, Key, MarketId};
+use tidewater_types::{AccountId, Fate, Height, Key, MarketId, Money};
 use tokio::time::timeout;
 
 use crate::feeds::FOR_EVER;
@@ -73,6 +74,31 @@ async fn after_a_failover_a_query_waits_for_the_block_that_was_open_for_a_ticker
     drop(tickers);
     peer.hang_up().await;
     reads_only_from(&sender, &mut venue.accept().await, 111).await;
+}
+
+#[tokio::test]
+async fn after_a_failover_nothing_is_older_than_the_view_in_a_margin_feed() {
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
+    let mut margins = sender.subscribe(Topic::Margin(AccountId(0)), None).await.unwrap();
+    let (id, _) = subscribed(&mut peer).await;
+    let view = MarginView {
+        account: AccountId(0),
+        height: Height(115),
+        balance: Money(0),
+        equity: Money(0),
+        initial_margin: Money(0),
+        maintenance_margin: Money(0),
+        withdrawable: Money(0),
+        positions: Vec::new(),
+    };
+    peer.reply(Reply::Feed { id, height: Height(110), update: Update::Margin(view.into()) });
+    margins.next().await.unwrap();
+    let cursor = margins.cursor();
+    drop(margins);
+    peer.hang_up().await;
+    reads_only_from(&sender, &mut venue.accept().await, 116).await;
+    assert_eq!(cursor, Some(Height(116)));
 }
 
 #[tokio::test]

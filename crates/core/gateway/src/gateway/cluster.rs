@@ -43,8 +43,9 @@ impl Gateway {
         } else {
             Answer::Error(QueryError::Unavailable)
         };
-        // That node may be ahead of the one that is asked next.
-        if let Waiter::Client { connection, .. } = waiter
+        // That node may be ahead of the one that is asked next. Of the checks of feeds, only a margin is passed on.
+        if let (Waiter::Client { connection, .. }, _)
+        | (Waiter::Subscription { connection, .. }, Answer::Margin(_)) = (waiter, &answer)
             && let Some(height) = source.and_then(|node| Some(self.routes.executors_of(node)?.height(node)))
         {
             self.catch_up(connection, height);

@@ -204,29 +204,41 @@ fn a_book_starts_with_a_snapshot_and_then_has_only_its_own_levels() {
 fn a_books_snapshot_has_the_block_that_was_open_for_a_ticker() {
     let query = query::Query::Market(query::market::MarketQuery::FullTickers { market: None });
     let feed = Request::Subscribe { id: 2, asker: ALICE, topic: Topic::FullTickers(None), from: None };
-    for tickers in [Request::Query { id: 2, asker: ALICE, query }, feed] {
-        let mut rig = Rig::new();
-        rig.send(CLIENT, Request::Subscribe { id: 3, asker: ALICE, topic: Topic::Book(MARKET), from: None });
-        rig.run_ms(30);
-        rig.send(CLIENT, tickers);
-        assert!((0..100).any(|_| {
-            let is_shown = |it: &Reply| matches!(it, Reply::Feed { id: 2, .. } | Reply::Answer { id: 2, .. });
-            rig.sealing = !rig.take_replies().iter().any(is_shown);
-            rig.run_ms(1);
-            !rig.sealing
-        }));
-        rig.replies.clear();
-        subscribe(&mut rig, Topic::Book(MARKET), None);
-        rig.run_ms(10);
-        assert_eq!(rig.take_replies(), []);
-        rig.sealing = true;
-        rig.run_ms(30);
-        assert!(
-            rig.take_replies()
-                .iter()
-                .any(|it| matches!(it, Reply::Feed { update: Update::BookSnapshot(_), .. }))
-        );
-    }
+    a_books_snapshot_waits_after(Request::Query { id: 2, asker: ALICE, query });
+    a_books_snapshot_waits_after(feed);
+}
+
+#[test]
+fn a_books_snapshot_has_the_block_that_was_open_for_a_margin_feed() {
+    a_books_snapshot_waits_after(Request::Subscribe {
+        id: 2,
+        asker: ALICE,
+        topic: Topic::Margin(ACCOUNT),
+        from: None,
+    });
+}
+
+/// No block is sealed once `request`, whose id is 2, has had a reply.
+fn a_books_snapshot_waits_after(request: Request) {
+    let mut rig = Rig::new();
+    rig.send(CLIENT, Request::Subscribe { id: 3, asker: ALICE, topic: Topic::Book(MARKET), from: None });
+    rig.run_ms(30);
+    rig.send(CLIENT, request);
+    assert!((0..100).any(|_| {
+        let is_shown = |it: &Reply| matches!(it, Reply::Feed { id: 2, .. } | Reply::Answer { id: 2, .. });
+        rig.sealing = !rig.take_replies().iter().any(is_shown);
+        rig.run_ms(1);
+        !rig.sealing
+    }));
+    rig.replies.clear();
+    subscribe(&mut rig, Topic::Book(MARKET), None);
+    rig.run_ms(10);
+    assert_eq!(rig.take_replies(), []);
+    rig.sealing = true;
+    rig.run_ms(30);
+    assert!(
+        rig.take_replies().iter().any(|it| matches!(it, Reply::Feed { update: Update::BookSnapshot(_), .. }))
+    );
 }
 
 #[test]
