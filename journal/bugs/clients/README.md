@@ -46,3 +46,4 @@
 | After an outage, a subscription over the limit still waited for ever | [subscription-waited-at-the-limit-after-an-outage](subscription-waited-at-the-limit-after-an-outage.md) |
 | After a failover, a book that was awaited briefly at a time never got its snapshot | [polled-book-never-got-its-snapshot](polled-book-never-got-its-snapshot.md) |
 | After a failover, a read could be older than a margin feed's update | [read-older-than-a-margin-update](read-older-than-a-margin-update.md) |
+| A chain's cancel that was rejected as `Ambiguous` was called unknown | [ambiguous-chain-cancel-was-unknown](ambiguous-chain-cancel-was-unknown.md) |

@@ -95,7 +95,8 @@ pub fn end_chains(
         drop(earlier);
         let are_gone =
             parts[1..].iter().all(|it| it.fate.as_ref().is_ok_and(|(outcome, _)| is_gone(outcome)));
-        let done = parts.swap_remove(0).fate.ok().filter(|_| are_gone);
+        // An outcome such as `Ambiguous` claims nothing that the other parts could make untrue.
+        let done = parts.swap_remove(0).fate.ok().filter(|(outcome, _)| are_gone || !is_gone(outcome));
         note(Some(done.as_ref().map_or(Fate::TooOld, |&(outcome, _)| Fate::Ran { content, outcome })));
         if let Some(caller) = caller {
             _ = caller.send(done.ok_or(Failure::Unknown));

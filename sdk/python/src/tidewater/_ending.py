@@ -85,7 +85,8 @@ class Ending:
             self._parts = [self._repeat(at, part) for at, part in enumerate(self._parts)]
             await asyncio.wait([part.fate for part in self._parts])
         fate, *others = (part.fate.result() for part in self._parts)
-        if isinstance(fate, Outcome) and all(map(is_gone, others)):
+        # An outcome such as `ambiguous` claims nothing that the other parts could make untrue.
+        if isinstance(fate, Outcome) and (all(map(is_gone, others)) or not is_gone(fate)):
             self._note(Ran(fate))
             self._report(fate)
         else:

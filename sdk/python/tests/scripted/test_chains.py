@@ -75,6 +75,19 @@ async def test_an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_t
         assert type(await cancel.fate()) is expected
 
 
+async def test_a_cancel_of_a_chain_that_is_itself_ambiguous_says_so(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        _, _, third = await chain_of_three(sender)
+        cancel = await sender.submit(tw.Cancel(third.key))
+        await peer.request("submit")
+        for _ in range(2):
+            await peer.judge(AMBIGUOUS)
+        effect = (await cancel).effect
+        assert isinstance(effect, tw.outcomes.Rejected)
+        assert effect.reason == "ambiguous"
+
+
 async def test_a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, peer = await venue.login_alone()

@@ -93,6 +93,19 @@ async fn an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_told_so
 }
 
 #[tokio::test]
+async fn a_cancel_of_a_chain_that_is_itself_ambiguous_says_so() {
+    let outcome = Outcome { effect: Effect::Rejected(Rejection::Ambiguous), ..DONE };
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let [_, _, third] = chain_of_three(&sender).await;
+    let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
+    peer.copy().await;
+    for _ in 0..2 {
+        peer.judge(Verdict::Outcome { outcome, duplicate: false }).await;
+    }
+    assert_eq!(cancel.await, Ok(outcome));
+}
+
+#[tokio::test]
 async fn a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent() {
     let (sender, mut peer) = Venue::of(1, 0).await.login().await;
     let [first, _, third] = chain_of_three(&sender).await;
