@@ -35,7 +35,7 @@ from .outcomes import Details, NeverRan, Outcome, PartlyPriced, Problem, Ran, To
 
 _NEVER_SENT = Problem("unavailable", "no gateway could be reached")
 _NO_TURN = Problem("invalid", "the order that it replaces had no fate in time")
-_BEHIND = Problem("unavailable", "the gateway is behind what this client has been told")
+_BEHIND = "a gateway that may be behind what this client has been told called it invalid"
 _WORTH_RETRYING = ("throttled", "unavailable", "key_in_future")
 _IN_DOUBT = wire.Verdict("in_doubt")
 # The most that a submit adds to its action's JSON.
@@ -248,7 +248,7 @@ class Tracker:
                 connection.unavailable.set()
             elif verdict.error.code == "invalid" and self._went_behind:
                 # It may not know of a market that this client has seen listed.
-                self._last_refusal = _BEHIND
+                self._last_refusal = Problem("unavailable", f"{_BEHIND}: {verdict.error.message}")
                 with contextlib.suppress(Setback, QueryFailed):
                     await catch_up(connection, self._reader.id, self._told)
                 due_s = self._loop.time() + backoff.next_wait_s()

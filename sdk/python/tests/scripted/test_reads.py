@@ -106,6 +106,22 @@ async def test_only_a_gateway_that_has_caught_up_can_call_a_message_invalid(tmp_
             await pending
 
 
+async def test_with_no_time_to_ask_again_the_refusal_has_what_the_gateway_said(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first = await venue.login(gateways=venue.options.gateways[:1], retry_for_s=0)
+        await asyncio.gather(sender.execute(CANCEL), first.judge(RAN))
+        await first.socket.close()
+        second = await venue.peers.get()
+        second.height = HEIGHT + 1
+        # A final fate takes a login, but no header.
+        await asyncio.gather(sender.fate(UUID(int=1)), second.answer_look_up({"type": "never_ran"}))
+        pending = await sender.submit(CANCEL)
+        await second.judge({"type": "refused", "error": {"code": "invalid", "message": "no market"}})
+        with pytest.raises(tw.Refused, match="no market") as refused:
+            await pending
+        assert refused.value.problem.code == "unavailable"
+
+
 async def test_an_unavailable_query_goes_elsewhere_and_messages_keep_their_connection(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue, asyncio.timeout(5):
         sender, first, second = await venue.login_at_both()
