@@ -188,11 +188,12 @@ impl Trading<'_> {
             (rest.filled.0, rest.misses) = (rest.filled.0.saturating_add(filled), 0);
             rest.order.size.0 = size.0 - filled;
         }
+        // It would not reduce while nearer orders cover its position, and a switch may yet remove those.
         let may_pass = |why| {
             matches!(
                 why,
                 Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit | Rejection::StaleOracle
-            )
+            ) || why == Rejection::WouldNotReduce && self.block.has(OrderFix::HeldBackStopWaits)
         };
         let waits_again = order.reduce_only
             && self.size_of_stop(&rest).0 > 0

@@ -501,7 +501,12 @@ impl Reference {
         let effect = exchange.place(name, order).unwrap_or_else(Effect::Rejected);
         let (filled, tries_again) = match effect {
             Effect::Placed { filled, .. } => (filled.0, is_market || is_piece),
-            _ => (0, [Margin, OpenInterest, GrantLimit, StaleOracle].map(Effect::Rejected).contains(&effect)),
+            _ => (
+                0,
+                [Margin, OpenInterest, GrantLimit, StaleOracle, WouldNotReduce]
+                    .map(Effect::Rejected)
+                    .contains(&effect),
+            ),
         };
         if exchange.find(name).is_some() {
             exchange.add_filled(name, stop.filled);

@@ -41,3 +41,13 @@ fn a_whole_position_that_is_too_large_for_one_order_is_closed_in_several() {
     script.play("ann sell all at 98 reduce-only stop 99; seal; mark 99; wait 1s; seal");
     script.assert_lots("ann", 0);
 }
+
+#[test]
+fn so_does_one_that_cannot_rest_since_nearer_orders_cover_its_position() {
+    let mut script =
+        Script::after("open ann 1000; open bob 9000; seal; bob sell 10 at 100; ann buy 10 at 100; seal");
+    script
+        .play("ann sell 10 at 98.6 reduce-only; s: ann sell 10 at 98.7 reduce-only stop 99; seal; mark 98.9");
+    script.play("ann dead-man 1s; wait 2s; seal; wait 2s; seal; bob buy 10 at 98.7 ioc; seal");
+    script.assert_lots("ann", 0);
+}
