@@ -1,7 +1,7 @@
 //! An owner's messages about who may act for it: minting and retiring keys, grants and revocations.
 
 use tidewater_types::block::Removal;
-use tidewater_types::fixes::OrderFix;
+use tidewater_types::fixes::{AuthorityFix, OrderFix};
 use tidewater_types::orders::Limits;
 use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
 
@@ -119,6 +119,9 @@ impl Engine {
         let owner = if acts_for_owner { self.accounts.owner(account)? } else { sender };
         self.check_delegation(owner, account, agent)?;
         self.trading().fire_overdue_in(Scope::of_agent(account, agent));
+        // The owner may have a grant with this very key, which was not made after it.
+        let wins_tie = acts_for_owner && self.block.has(AuthorityFix::RevocationWinsTie);
+        let key = Key(key.as_u128().saturating_add(wins_tie.into()).to_be_bytes());
         self.change_role((account, agent), |access| access.revoke(owner, account, agent, key));
         Ok(Effect::Swept {
             orders: self.trading().sweep_all(Scope::of_agent(account, agent), Removal::Revoked) as u32,

@@ -20,4 +20,6 @@ fixes! {
     ReferenceNamesItsPayment,
     /// Removing an oracle ends its key.
     RemovalEndsOraclesKey,
+    /// A supervisor's revocation also ends a grant that has the same key.
+    RevocationWinsTie,
 }

@@ -124,7 +124,8 @@ impl Exchange {
             && self.supervises(account, sender)
             && !self.supervises(account, agent)
         {
-            return self.act(&Entry { sender: self.owner(account)?, ..entry.clone() }, concerned);
+            let key = Key(u128::from_be_bytes(key.0).saturating_add(1).to_be_bytes());
+            return self.act(&Entry { sender: self.owner(account)?, key, ..entry.clone() }, concerned);
         }
         if let Action::GrantWithin(grant) = &entry.action {
             let LimitedGrant { account, agent, markets, expires, limits } = (**grant).clone();

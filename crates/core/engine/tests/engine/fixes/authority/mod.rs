@@ -7,3 +7,4 @@ mod recovery_ends_thiefs_hold;
 mod reference_is_as_it_looks;
 mod reference_names_its_payment;
 mod removal_ends_oracles_key;
+mod revocation_wins_tie;
