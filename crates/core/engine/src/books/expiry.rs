@@ -161,7 +161,7 @@ impl Trading<'_> {
     }
 
     fn expire(&mut self, OrderRef { sender, key }: OrderRef) {
-        self.fire_overdue_of(order_id(sender, key));
+        self.fire_timers_of(order_id(sender, key));
         self.remove(order_id(sender, key), Removal::EXPIRED);
     }
 

@@ -95,7 +95,7 @@ impl Trading<'_> {
         if self.any_ended() && self.books.sweeps.clear_labels.insert((sender, label)) {
             for key in Vec::from_iter(self.books.labels.keys(sender, label)) {
                 if self.books.stops.get(OrderRef { sender, key }).is_some() {
-                    self.fire_overdue_of(order_id(sender, key));
+                    self.fire_timers_of(order_id(sender, key));
                 }
             }
             let slots = self

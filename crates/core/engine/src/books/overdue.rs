@@ -77,11 +77,20 @@ impl Trading<'_> {
     #[cold]
     pub fn fire_overdue_for(&mut self, sender: SenderId, names: Option<Key>) {
         self.fire_overdue(None, sender);
-        names.into_iter().for_each(|key| self.fire_overdue_of(order_id(sender, key)));
+        names.into_iter().for_each(|key| self.fire_timers_of(order_id(sender, key)));
+    }
+
+    /// Comes before a message ends an order that it names, which its timers or its expiry may have ended already.
+    #[inline]
+    pub fn fire_overdue_of(&mut self, id: OrderId) {
+        self.fire_timers_of(id);
+        if self.books.expiries.any_overdue() {
+            self.remove_expired_of(vec![name_of_id(id)]);
+        }
     }
 
     #[inline]
-    pub fn fire_overdue_of(&mut self, id: OrderId) {
+    pub(super) fn fire_timers_of(&mut self, id: OrderId) {
         if self.access.any_overdue()
             && let Some(Resting { account, sender, .. }) = self.books.order_or_stop(name_of_id(id))
         {
@@ -123,7 +132,7 @@ impl Trading<'_> {
         self.remove_rows(&slots, Removal::CancelAll);
         for id in overdue {
             // That leaves it dead, if its sweep is large.
-            self.fire_overdue_of(id);
+            self.fire_timers_of(id);
             self.take_alive(id, self.books.orders.sight(id));
         }
     }

@@ -77,7 +77,7 @@ impl Trading<'_> {
         }
         for id in overdue {
             // That removes it, unless its sweep is large.
-            self.fire_overdue_of(id);
+            self.fire_timers_of(id);
             self.books.orders.find(id).into_iter().for_each(|slot| self.take_off_book(slot));
         }
         self.books.expiries.note_pass(&last);

@@ -92,3 +92,18 @@ fn nor_do_they_hold_their_account_s_margin_or_position() {
         assert_eq!(behind_others().0.run(ann.0, action), effect);
     }
 }
+
+#[test]
+fn nor_can_an_owner_replace_its_agent_s() {
+    let mut venue = Venue::new();
+    let ((owner, account), agent) = (venue.open(10_000_000 * DOLLAR), venue.onboard());
+    venue.seal();
+    venue.run(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
+    let placement = Placement { order: post_only(account, Side::Buy, 1, 9_000), after: None, deadline: None };
+    let expiring = Action::from(Expiring { placement, label: None, expires: venue.now });
+    let old = (0..=EXPIRED_PER_BLOCK).map(|_| venue.send(agent, expiring.clone())).max().unwrap();
+    venue.wait(10);
+    venue.seal();
+    let effect = venue.run(owner, Action::Replace { old, order: placement.order });
+    assert_eq!(effect, Effect::Rejected(Rejection::OrderGone));
+}
