@@ -8,7 +8,8 @@ more than its share.
 **Cause.** The engine was right. It dealt 26 lots for the deficit, then the last lot, and then, once the market was settled,
 the rest at the mark. Each deal was within a lot of every share. The watcher took fills in a row for at most two deals.
 
-**Fix.** Fills at the mark that follow others are judged as a deal of their own, which may be one lot out, not two.
+**Fix.** Fills at the mark that follow others at another price are judged as a deal of their own, which may be one lot out,
+not two. The first version went by fees too, and cut a deal of 17 millionths in two (seed 2,005,252).
 
 **Cost.** None.
 

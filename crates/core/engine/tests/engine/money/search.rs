@@ -544,6 +544,12 @@ fn rounding_takes_no_millionth_beyond_a_spent_cover() {
     assert_eq!(Search::new(&FEW, 300_213).run_beside_a_stale_market(), Ok(()));
 }
 
+/// A deficit of 17 millionths is dealt at the mark, and only some of its fills have fees.
+#[test]
+fn a_deal_at_the_mark_is_judged_whole() {
+    assert_eq!(Search::new(&FEW, 2_005_252).run_beside_a_stale_market(), Ok(()));
+}
+
 #[test]
 fn no_slip_of_the_oracle_moves_a_mark_far() {
     assert_nothing_found(FEW, 20, Search::run_slips);

@@ -82,12 +82,12 @@ impl Watch {
                     && engine.rules() == seal::Rules::V4
                     || owner(engine, self.pools.real(fill.maker.account))
                         != owner(engine, self.pools.real(fill.taker.account)));
-            let is_free = |it: &Fill| it.price == self.mark(it.market) && it.taker.fee.0 == 0;
+            let is_at_mark = |it: &Fill| it.price == self.mark(it.market);
             let last = deal
                 .as_ref()
                 .map(|it| it.last)
                 .filter(|it| is_dealt && (it.market, it.taker.account) == (fill.market, fill.taker.account));
-            let is_rest = last.is_some_and(|it| !is_free(&it) && is_free(fill));
+            let is_rest = last.is_some_and(|it| !is_at_mark(&it) && is_at_mark(fill));
             if let Some(deal) = deal.take_if(|_| last.is_none() || is_rest) {
                 self.check_deal(deal, &lots)?;
             }
