@@ -38,3 +38,6 @@
 | A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](waiting-take-loses-its-key.md) |
 | A market stop that only closed was rejected whole | [closing-market-stop-was-rejected](closing-market-stop-was-rejected.md) |
 | Timers that fell due together removed all their stops in one block | [timers-swept-every-stop](timers-swept-every-stop.md) |
+| A stop that fired behind other reduce-only orders was dropped | [covered-stop-was-dropped](covered-stop-was-dropped.md) |
+| A grant outlived a supervisor's revocation that had the same key | [grant-tied-with-a-revocation](grant-tied-with-a-revocation.md) |
+| Two charges for stops were missing from the table of costs | [cost-table-lacked-stops](cost-table-lacked-stops.md) |
