@@ -85,3 +85,4 @@
 | A read got 503 from a venue that was only slow | [slow-block-was-called-unavailable](slow-block-was-called-unavailable.md) |
 | A new socket's first fills and book lacked a trade that its client had confirmed | [first-snapshots-lacked-a-trade](first-snapshots-lacked-a-trade.md) |
 | `cancelByCloid` succeeded, and the pair's stop-loss still sold | [cancel-left-half-a-pair](cancel-left-half-a-pair.md) |
+| A modify that had ended its old order was told that it never ran | [refused-modify-never-ran](refused-modify-never-ran.md) |

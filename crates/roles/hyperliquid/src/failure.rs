@@ -35,6 +35,8 @@ pub struct Failure {
     is_refusal: bool,
     /// The order's terms were turned down before it was sent.
     pub is_of_terms: bool,
+    /// The message's key was still free at its deadline.
+    pub is_overdue: bool,
     /// What became of each item, if they fared differently.
     data: Option<Box<Value>>,
 }
@@ -49,6 +51,7 @@ impl Failure {
             retry_after_ms: None,
             is_refusal: false,
             is_of_terms: false,
+            is_overdue: false,
             data: None,
         }
     }
@@ -59,6 +62,13 @@ impl Failure {
 
     pub fn of_terms(message: impl Display) -> Self {
         Self { is_of_terms: true, ..Self::declined(message) }
+    }
+
+    pub fn overdue(fate: &str) -> Self {
+        Self {
+            is_overdue: true,
+            ..Self::declined(format!("the nonce is over 10 s behind the venue's clock. {fate}"))
+        }
     }
 
     pub fn invalid(message: impl Display) -> Self {

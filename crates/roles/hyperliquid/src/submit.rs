@@ -115,10 +115,7 @@ impl Signed<'_> {
             },
             Verdict::Refused(refusal) => Err(refusal.into()),
             Verdict::Ack | Verdict::InDoubt => Err(Failure::in_doubt()),
-            Verdict::Expired => Err(Failure::declined(
-                "the nonce is over 10 s behind the venue's clock. \
-                 This never ran, and never will",
-            )),
+            Verdict::Expired => Err(Failure::overdue("This never ran, and never will")),
             Verdict::TooOld => Err(Failure::new(
                 StatusCode::GONE,
                 "the nonce is older than the history that is kept, so whether this ran is unknown",

@@ -250,7 +250,20 @@ impl<'a> Trader<'a> {
         {
             Box::pin(self.signed.effect(item, cancel)).await?;
         }
+        if status.as_ref().is_err_and(|failure| failure.is_overdue)
+            && Box::pin(self.may_have_cancelled(item)).await
+        {
+            return Err(Failure::overdue(
+                "Its new order is never placed, but an earlier copy may have ended the old one",
+            ));
+        }
         status
+    }
+
+    /// A copy of a modify that the venue refused has left its order's key free, and sent the cancel alone.
+    async fn may_have_cancelled(&self, item: usize) -> bool {
+        let _turn = self.queries.acquire().await;
+        self.signed.channel.is_taken(self.signed.keys.of_other(item)).await.unwrap_or(true)
     }
 
     /// Each copy looks for the old order by itself, and may find another, or none. So all copies have one key to

@@ -276,3 +276,26 @@ async fn a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_modify_that_has_ended_its_old_order_is_not_told_later_that_it_never_ran() {
+    let barred = Verdict::Refused(Refusal::Invalid("the venue takes only cancels".into()));
+    for (first, has_cancelled) in [(barred, true), (THROTTLED, false)] {
+        let mut verdicts = [first, Verdict::Expired].into_iter();
+        let rig = Rig::new(move |action, _| action.order().and_then(|_| verdicts.next())).await;
+        let oid = crate::names::oid(
+            OrderRef { sender: LINK, key: signed(&rig.account.link.channel, None).keys.of_order(1, 0) },
+            LINK,
+        );
+        let order =
+            json!({ "a": 0, "b": true, "p": "1", "s": "1", "r": false, "t": { "limit": { "tif": "Gtc" } } });
+        let modifies = [serde_json::from_value(json!({ "oid": oid, "order": order })).unwrap()];
+        let signed = signed(&rig.account.link.channel, None);
+        let trader = Trader::to_modify(&signed, &rig.account, &modifies).await.unwrap();
+        assert!(trader.modify(0, &modifies[0]).await.is_err());
+        assert_eq!(lock(&rig.venue).ran.len(), usize::from(has_cancelled));
+        let said = trader.modify(0, &modifies[0]).await.err().unwrap().message;
+        let says = ["may have ended the old one", "never ran"].map(|words| said.contains(words));
+        assert_eq!(says, [has_cancelled, !has_cancelled], "{said}");
+    }
+}
