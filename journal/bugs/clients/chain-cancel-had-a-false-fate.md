@@ -12,3 +12,5 @@
 - **Why that stays:** The venue's answer is true of the key, and only the sending client knows which other keys belong with it. To send the
   caller's part last would hold up a cancel by a commit. To send one `CancelMany` under the caller's key would change its action, so that a
   retry after a crash got `KeyReused`. Neither was built.
+- **A fix is left, untried:** The first of those is a cost, and no proof. But the order that the caller names may itself rest or be on its way. Either it
+  stays live for as long as an earlier part is throttled, or a further cancel ends it at once, and the caller's key is told `OrderGone`.

@@ -12,3 +12,5 @@
 - **Test:** `the_switch_holds_back_a_saved_key_and_a_second_logins_order`, in both SDKs' scripted tests.
 - **Why that stays:** No order says which client of a key sent it, so the engine cannot remove one client's alone. Nor can it refuse the second
   client's switch, which looks just like that of the first after a restart. A key for each client gives each its own switch.
+- **A fix is left, untried:** A reader pointed out that the engine need not tell the orders apart. Each client's switch could carry a number, and the
+  sender be swept when any is due. The living client would then lose its quotes too, but a dead one's would never stay. It costs a field.

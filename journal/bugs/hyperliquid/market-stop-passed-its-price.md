@@ -22,3 +22,6 @@ now tell gateways which rules are required, and the new form is used only from r
 | One basis point at least | That is the bug above: with a trigger of 49,900 and a price of 49,899 it sells at 49,896 |
 | An immediate-or-cancel limit at that price | A mark that has jumped a few ticks past the trigger leaves it unfilled for good, where today it fills at the mark. It would be listed as a limit |
 | A finer unit in the engine | The price of a `Market` order is in records that 0.4.0's clients read as basis points |
+
+**A fix is left, untried.** A reader pointed out that the finer limit need not be in the order's price. Under rules 5 the stop could carry it in
+a field of its own, beside basis points that are rounded up.
