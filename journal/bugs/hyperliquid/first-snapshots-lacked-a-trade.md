@@ -17,3 +17,7 @@ clock corrects it by up to 250 ms. If that is slow, the fill comes in the next m
 
 **Test.** `the_snapshot_has_the_fills_from_before_its_subscription…` and `a_newcomers_first_book_has_the_blocks…`, in
 `crates/roles/hyperliquid/src/tests/`.
+
+**What the fix brought.** If the host's clock is fast, the snapshot is cut up to 250 ms after the subscription. An independent test set it
+200 ms ahead, and traded without waiting for the confirmation: 12 of 100 such fills were only in the snapshot, and none of 40 with right clocks.
+No fill is lost or given twice. To bound the correction by the gateway's own distance from the leader would narrow it. That was not tried.
