@@ -39,7 +39,7 @@ The binary protocol's errors have no text, and 0.3.0's SDK fails on a new one. A
 again and repeat the query for ever. `EpochEnded` tells the operator to take back payments, and `NotFound` reads like
 "none yet". So a number gets `Forbidden` there, and the node logs the step to take. JSON and HTTP say it in the error.
 
-Fills' cursors have no tag, since they are trade ids. They [cannot tell rivals apart](bugs/history/rival-took-a-fills-cursor.md#why-the-rest-has-no-fix).
+Fills' cursors have no tag, since they are trade ids. They [cannot tell rivals apart](bugs/history/rival-took-a-fills-cursor.md#what-is-left).
 
 ## Epochs
 

@@ -245,6 +245,10 @@ fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N], is_one_folder: 
             fs::remove_file(new).unwrap();
         }
         fs::write(dir.join("cluster.toml"), &saved).unwrap();
+        // As from old copies of the folder. Their order in a listing is unknown.
+        for epoch in (0..9).filter(|_| is_one_folder) {
+            fs::write(dir.join(format!(".restored-in-epoch-{epoch}")), "").unwrap();
+        }
         let refusal = fail(&dir, "restore copy");
         assert!(refusal.contains("has no store") && refusal.contains("--after-epoch"), "{refusal}");
         assert!(fs::read(dir.join("cluster.toml")).unwrap() == saved);

@@ -103,3 +103,4 @@
 | `verify` and `export` passed over stored blocks before a gap in the records alone | [stored-blocks-were-passed-over](stored-blocks-were-passed-over.md) |
 | The backup of a replica that had died long ago exited 0 | [backup-of-a-dead-replica](backup-of-a-dead-replica.md) |
 | After a restore, `backup` and `verify` passed an archive follower that had a gap | [restored-archive-kept-a-replicas-mark](restored-archive-kept-a-replicas-mark.md) |
+| After a restore, an archive follower gets no past while the store refuses writes | [archive-waits-for-a-writable-store](archive-waits-for-a-writable-store.md) |

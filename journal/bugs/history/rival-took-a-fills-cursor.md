@@ -12,7 +12,7 @@
   `the_operators_folder_chooses_no_epoch_twice_though_it_is_given_old_copies_and_a_wrong_word`. What is left is
   `known_issue_a_fills_cursor_is_taken_by_a_rival_that_has_given_the_same_one`.
 
-## Why the rest has no fix
+## What is left
 
 Two histories still share an epoch after two forced starts by different survivors, or after a restore from another copy of the operator's folder with a
 wrong `--after-epoch` and no store. Neither can know of the other. Release 0.4.0's manual fixes every part of a fill's cursor:
@@ -22,13 +22,13 @@ wrong `--after-epoch` and no store. Neither can know of the other. Release 0.4.0
 3. The text is `HEIGHT-PLACE`, the same for ever, and is the trade id (`past.md`).
 
 So two such histories that are sent the same orders give out the same cursor. A reader of each then sends the second the same bytes. One must get a page,
-and the other `epoch_ended`. A cursor can say whose it is only by breaking one of the three, after every restore and not just a mistaken one:
+and the other `epoch_ended`. That shows only that no fix keeps all three. A cursor can say whose it is if a format changes:
 
 | option | what it breaks |
 |---|---|
 | Start each block's places at a number drawn from its history | 2. It needs no new message, and would protect released clients. But 0.4.0's own `trace` reads a fill as record number `place` of its block, and would call each take a liquidation |
 | Add the history's tag to the text | 3. The binary protocol has no room for it, so one fill would have two ids, and released binary clients would gain nothing |
 | Draw the epoch by chance | 1. Heights have room for 9,000 epochs in all, so it only makes the case rarer |
-| A second, longer cursor beside the first | Nothing, and it mends nothing for a program that pages as the manual says |
+| A second, longer cursor beside the first | Nothing. It would protect only programs that take it up, such as new SDKs |
 
-These were judged by reading, and none was built.
+These were judged by reading, and none was built. **So a fix is left:** the first, in blocks of rules 5 alone, or the last.

@@ -8,4 +8,5 @@
   data is moved away.
 - **Left:** Six such strays take the seventh. It then has the disk and the greetings of a host that missed a restore, so no rule serves both.
 - **Tests:** `a_history_that_has_no_date_takes_a_stopped_primary_only_with_six_replicas_that_trade`. What is left is
-  `known_issue_a_stopped_venue_follows_no_six_strays_that_trade_on_the_last_release`.
+  `known_issue_a_stopped_venue_follows_no_six_strays_that_trade_on_the_last_release`, and the cost is
+  `known_issue_a_replica_follows_a_start_that_five_forced_on_the_last_release`.

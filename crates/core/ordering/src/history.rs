@@ -43,7 +43,7 @@ impl History {
         let begins_epoch = self.is_ahead_of(chain) || !tip.seal.trading;
         match self.restored {
             _ if !begins_epoch => 0,
-            (epoch, planned @ 1..) if tip.height.epoch() <= epoch => planned,
+            (epoch, planned @ 1..) if epoch == self.epoch && tip.height.epoch() <= epoch => planned,
             _ => UnixMillis::MAX,
         }
     }

@@ -67,3 +67,10 @@ fn a_gateway_leaves_a_later_date_only_for_a_history_that_trades_and_has_every_re
         assert!(!follows(gateway, stopped(), replicas, (1_000, false)));
     }
 }
+
+/// Nothing tells them from five strays (`journal/bugs/ordering/four-undated-strays-took-over.md`).
+#[test]
+#[should_panic(expected = "known issue: it waits")]
+fn known_issue_a_replica_follows_a_start_that_five_forced_on_the_last_release() {
+    assert!(follows(ME, stopped(), 5, (0, true)), "known issue: it waits");
+}

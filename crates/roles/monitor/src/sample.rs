@@ -6,7 +6,7 @@ use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::machine::Metric;
-use tidewater_types::{Epoch, NodeId, UnixMillis};
+use tidewater_types::{Epoch, NodeId, QUORUM, UnixMillis};
 
 const LONGEST_SPAN: Duration = Duration::from_secs(10);
 /// The metrics that are of a process, whatever history it is in.
@@ -51,19 +51,16 @@ impl Sample {
     }
 
     /// A machine of a restore or forced start that was given up may boot, and says nothing true of the venue. The venue's history is
-    /// that in which the most primaries are ready, or else answer.
+    /// that in which four primaries are caught up. If there is none, any of them may hold the only copy, and all are shown.
     pub fn disregard_strays(&mut self) {
-        let primaries = self.reports.values().filter(|it| matches!(it.node.0, NodeId::Primary(_)));
-        let backing = |&history: &EpochTag| {
-            let its = primaries.clone().filter(|it| history_of(it).is_some_and(|it| is_within(it, history)));
-            (its.clone().filter(|it| it.status.waiting_for.is_none()).count(), its.count(), history.epoch)
-        };
-        let histories = primaries.clone().filter_map(history_of);
-        // One with no tag yet would have the backing of both of two rivals.
-        let is_vague = |it: &EpochTag| {
-            it.tag == 0 && histories.clone().any(|other| other != *it && other.epoch == it.epoch)
-        };
-        let Some(venues) = histories.clone().filter(|it| !is_vague(it)).max_by_key(backing) else { return };
+        let caught_up = self.reports.values().filter(|it| status::metric(it, "caught_up") == Some(1.0));
+        let histories = Vec::from_iter(
+            caught_up.filter(|it| matches!(it.node.0, NodeId::Primary(_))).filter_map(history_of),
+        );
+        let has_a_quorum =
+            |&history: &EpochTag| histories.iter().filter(|&&it| is_within(it, history)).count() >= QUORUM;
+        // One that shows its tag tells rivals apart.
+        let Some(venues) = histories.iter().copied().filter(has_a_quorum).max() else { return };
         for report in self.reports.values_mut() {
             if let Some(its) = history_of(report).filter(|&it| !is_within(it, venues)) {
                 let status = &mut report.status;

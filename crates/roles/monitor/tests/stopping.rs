@@ -112,27 +112,42 @@ fn a_store_that_is_silent_is_warned_of_before_any_request_fails() {
     }
 }
 
+/// The first `count` primaries are in one history, at block 900 and under rules 5. The others are in another, at 200 and under rules 4.
+fn two_histories(
+    count: u8,
+    first: (u32, u32),
+    second: (u32, u32),
+    second_trades: bool,
+) -> (ClusterFile, Sample) {
+    let (cluster, mut now) = venue();
+    for replica in ReplicaId::all() {
+        let is_first = replica.0 < count;
+        let ((epoch, tag), height, rules) = if is_first { (first, 900, 5) } else { (second, 200, 4) };
+        let (status, trades) =
+            (&mut now.reports.get_mut(&NodeId::Primary(replica)).unwrap().status, !is_first && second_trades);
+        status.waiting_for = (!trades).then(|| "a leader".into());
+        status.add("build", &[("rules", "5")], 1.0);
+        let names = ["epoch", "epoch_tag", "committed_height", "rules", "rules_required", "caught_up"];
+        for (name, value) in names.into_iter().zip([epoch, tag, height, rules, rules, trades.into()]) {
+            status.add(name, &[], value.into());
+        }
+    }
+    now.disregard_strays();
+    (cluster, now)
+}
+
 #[test]
 fn machines_of_a_history_that_was_given_up_say_nothing_of_the_venues_height_or_rules() {
-    // The strays' number and history, the venue's, and whether it trades.
-    for (strays, theirs, ours, trades) in
-        [(1, (10, 7), (0, 0), true), (3, (10, 7), (10, 8), true), (3, (10, 7), (0, 0), false)]
-    {
-        let (cluster, mut now) = venue();
-        for replica in ReplicaId::all() {
-            let is_stray = replica.0 < strays;
-            let ((epoch, tag), height, rules) = if is_stray { (theirs, 900, 5) } else { (ours, 200, 4) };
-            let status = &mut now.reports.get_mut(&NodeId::Primary(replica)).unwrap().status;
-            status.waiting_for = (is_stray || !trades).then(|| "a leader".into());
-            status.add("build", &[("rules", "5")], 1.0);
-            let names = ["epoch", "epoch_tag", "committed_height", "rules", "rules_required"];
-            for (name, value) in names.into_iter().zip([epoch, tag, height, rules, rules]) {
-                status.add(name, &[], value.into());
-            }
-        }
-        now.disregard_strays();
+    for (strays, theirs, ours) in [(1, (10, 7), (0, 0)), (3, (10, 7), (10, 8))] {
+        let (cluster, now) = two_histories(strays, theirs, ours, true);
         assert_eq!(now.committed_height(), Some(200));
         let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
         assert_eq!((upgrade.rules, upgrade.required_rules, upgrade.newest_rules), (4, 4, 5));
     }
+}
+
+/// The four may be empty, or old.
+#[test]
+fn three_survivors_are_not_taken_for_strays_beside_four_that_do_not_trade() {
+    assert_eq!(two_histories(3, (10, 7), (0, 0), false).1.committed_height(), Some(900));
 }

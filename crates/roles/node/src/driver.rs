@@ -198,7 +198,12 @@ impl Driver {
                         machine.handle_message(now, from, message, &mut self.out);
                     }
                 }
-                Event::Link { peer, up } => machine.handle_link(now, peer, up, &mut self.out),
+                Event::Link { peer, up } => {
+                    if !up {
+                        self.greeted.remove(&peer);
+                    }
+                    machine.handle_link(now, peer, up, &mut self.out)
+                }
             }
         }
         self.net.take_news().into_iter().try_for_each(|news| self.heed(news))?;
@@ -238,6 +243,8 @@ impl Driver {
 
     fn status(&mut self, machine: &impl Machine, now: Now) -> Status {
         let mut status = machine.status(now);
+        // Two that enter an epoch together stay linked, and do not greet again.
+        self.greeted.retain(|&peer, _| !self.net.is_linked(peer));
         if let Some(waiting_for) = &mut status.waiting_for {
             for hint in self.hint.clone().into_iter().chain(other_history(self.epochs.lineage, &self.greeted))
             {

@@ -82,3 +82,18 @@ fn a_primary_whose_writes_hang_stops_gathering_anchors_and_catches_up_afterwards
     venue.replicas[at].disk_hangs = false;
     venue.run_until(|venue| venue.replicas[at].primary.stored() >= proposed.index);
 }
+
+/// These executors store no snapshot, as when an archive hangs.
+#[test]
+#[should_panic(expected = "it gathers anchors")]
+fn known_issue_a_primary_whose_archive_hangs_stops_gathering_anchors() {
+    let mut venue = Venue::running();
+    let at = venue.cast()[3];
+    let [before, after] = [10_500, 3_000].map(|span_ms| {
+        venue.run(span_ms);
+        let metrics = venue.replicas[at].primary.status(venue.now()).metrics;
+        let gauge = |name| metrics.iter().find(|it| it.name == name).unwrap().value;
+        gauge("committed_index") - gauge("oldest_anchor")
+    });
+    assert!(after <= before, "it gathers anchors: {before} and then {after}");
+}

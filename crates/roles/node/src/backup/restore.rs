@@ -16,7 +16,7 @@ use tidewater_types::{Epoch, Height, NodeId, QUORUM};
 use super::nodes_here;
 use super::source::Source;
 use super::staging::Staged;
-use crate::data::{Data, get_name, set_name};
+use crate::data::{Data, set_name};
 use crate::marks::Marks;
 
 /// An empty file in a backup's folder, and one in the operator's, name the last epoch that each began. A saved cluster file may not
@@ -136,7 +136,10 @@ fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> 
     let last = cluster.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
     let own = cluster.folder.path().join(".");
     let noted = |folder: &Path| -> io::Result<Epoch> {
-        Ok(get_name(folder, RESTORED_PREFIX)?.and_then(|epoch| epoch.parse().ok()).map_or(last, Epoch))
+        // An old copy that was put over the folder has brought a second.
+        let names = crate::data::names(folder)?;
+        let epochs = names.iter().filter_map(|name| name.strip_prefix(RESTORED_PREFIX)?.parse().ok());
+        Ok(epochs.max().map_or(last, Epoch))
     };
     let epoch = last.max(noted(&own)?).max(noted(backup)?).max(known).max(source.epoch).after_restore();
     let note = |folder: &Path| {

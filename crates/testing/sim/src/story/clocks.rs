@@ -232,17 +232,16 @@ fn a_forced_start_long_after_a_restore_is_not_held_to_the_restores_plan() {
     tell(4, |story, traders| {
         story.restore_after(0, 0)?;
         story.await_all_in(Epoch(0).after_restore())?;
-        story.world.run_for(2_000 * MS)?;
-        let order = Vec::from_iter(ReplicaId::all());
-        story.stop(&story.nodes_of(&order));
-        story.set_wall_clocks(HOUR_MS);
-        story.world.witness.time.is_confirmed = true;
-        story.force(&order[2..], &[])?;
-        story.start(&story.nodes_of(&order[..2]));
-        story.await_all_in(story.epoch())?;
-        story.expect_the_wall_clocks_time()?;
-        story.end_the_reopening()?;
-        story.trade_by_a_gateways_time(traders)
+        force_an_hour_later(story, traders)
+    });
+}
+
+#[test]
+fn nor_to_the_plan_of_a_restore_that_was_never_made() {
+    tell(4, |story, traders| {
+        let plan = (Epoch(0).after_restore(), story.world.witness.newest.time);
+        story.world.nodes.iter_mut().for_each(|node| node.restored = plan);
+        force_an_hour_later(story, traders)
     });
 }
 
@@ -333,6 +332,20 @@ fn every_page_by_time_is_a_plain_filter_of_all_the_rows_however_the_clocks_step(
         story.world.run_for(1_000 * MS)?;
         story.check_pages(12)
     });
+}
+
+fn force_an_hour_later(story: &mut Story, traders: &mut Traders) -> Result<(), Failure> {
+    story.world.run_for(2_000 * MS)?;
+    let order = Vec::from_iter(ReplicaId::all());
+    story.stop(&story.nodes_of(&order));
+    story.set_wall_clocks(HOUR_MS);
+    story.world.witness.time.is_confirmed = true;
+    story.force(&order[2..], &[])?;
+    story.start(&story.nodes_of(&order[..2]));
+    story.await_all_in(story.epoch())?;
+    story.expect_the_wall_clocks_time()?;
+    story.end_the_reopening()?;
+    story.trade_by_a_gateways_time(traders)
 }
 
 fn force_with_slow_clocks(story: &mut Story, slow: usize) -> Result<(), Failure> {

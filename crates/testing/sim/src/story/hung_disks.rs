@@ -43,7 +43,13 @@ fn a_leader_whose_disk_hangs_hands_over_and_catches_up_afterwards() {
         let leader = world.witness.leader();
         let index = world.index(NodeId::Primary(leader));
         world.nodes[index].slow_disk = (15_000 * MS, world.now_us() + 200 * MS);
-        world.run_for(12_000 * MS).unwrap();
+        let end_us = world.now_us() + 12_000 * MS;
+        while world.now_us() < end_us {
+            let height = world.witness.newest.height;
+            world
+                .run_until("the next block", 250 * MS, |world| world.witness.newest.height > height)
+                .unwrap();
+        }
         assert_ne!(world.witness.leader(), leader, "seed {seed}");
         let height = world.witness.newest.height;
         world.run_for(4_000 * MS).unwrap();
