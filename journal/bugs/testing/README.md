@@ -24,3 +24,4 @@
 | The search for money took three deals for one | [watcher-joined-three-deals](watcher-joined-three-deals.md) |
 | `stalled` gave a cold start time that the contract does not | [stalled-excused-a-cold-start](stalled-excused-a-cold-start.md) |
 | The reference model closed a bankrupt account that should wait | [model-missed-a-rebound](model-missed-a-rebound.md) |
+| A test of the command line failed when `status` met an election | [status-met-an-election](status-met-an-election.md) |

@@ -31,9 +31,15 @@ async fn command_lines() {
     for (line, released) in exchanges(include_str!("cli.txt")) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
         command.args(line.replace("KEY", &key).split(' ')).env("TIDEWATER_DIR", venue.path());
-        let output = command.output().unwrap();
-        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        let said = format!("{said} exit {}", output.status.code().unwrap());
+        let mut said = String::new();
+        // A starved host can cause an election, which `status` rightly reports.
+        eventually("a leader", async || {
+            let output = command.output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            said = format!("{text} exit {}", output.status.code().unwrap());
+            !(line.starts_with("status") && said.contains("is waiting for: a leader"))
+        })
+        .await;
         let mut words = said.split_whitespace();
         let has_all = released.split_whitespace().all(|word| words.any(|it| it == word));
         assert!(has_all, "`{line}` said:\n{said}\nand not:\n{released}");
