@@ -179,6 +179,13 @@ def test_no_modify_by_a_pairs_cloid_ends_its_second_exit(desk: Desk, is_cancelle
     assert desk.state(loss) == "open"
 
 
+def test_a_cancel_by_cloid_ends_both_exits_of_a_bracket_whose_entry_lacks_it(desk: Desk) -> None:
+    exits = [{**it, "cloid": Cloid.from_int(1)} for it in (desk.exit("tp", 105), desk.exit("sl", 95))]
+    entry = statuses(desk.sdk.bulk_orders([desk.entry(98, GTC), *exits], grouping="normalTpsl"))[0]["resting"]
+    assert status(desk.sdk.cancel_by_cloid(desk.coin, Cloid.from_int(1))) == "success"
+    assert [it["oid"] for it in desk.open()] == [entry["oid"]]
+
+
 def test_an_exit_that_is_rejected_does_not_hide_its_pair_of_the_same_cloid(desk: Desk) -> None:
     cloid = Cloid.from_int(1)
     desk.sdk.order(desk.coin, True, 2, 100, IOC)

@@ -9,7 +9,9 @@
   take-profit was gone, and that `orderStatus` hid the exit that had sold. Having the gateway cancel the second exit would need a read
   before every cancel. Ending any pair that has no label would take the stop-loss of a trader who named only the take-profit.
 - **Fix:** The second exit's label is the cloid and a `+`, which clients are not shown. Under rules 5 a link's cancel by label ends that
-  order too. So the cloid still names one order, and a modify that is turned down cancels only that.
-- **Test:** `fixes::orders::cancel_ends_companion` in the engine's tests, and three in `tests/hyperliquid/test_triggers.py`, from
+  order too. So the cloid still names one order, and a modify that is turned down cancels only that. A second test found that
+  a bracket's exits lacked the `+` even where their entry lacked the cloid, and that a pair could be placed by half while only the label
+  with the `+` was taken. Both are mended.
+- **Test:** `fixes::orders::cancel_ends_companion` in the engine's tests, and four in `tests/hyperliquid/test_triggers.py`, from
   `test_ccxt_places_a_group_that_has_one_cloid_and_only_once` on.
 - **Cost:** A switch of rules 5, and one more look-up in a link's cancel by label.

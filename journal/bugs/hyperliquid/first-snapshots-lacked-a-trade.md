@@ -20,4 +20,5 @@ clock corrects it by up to 250 ms. If that is slow, the fill comes in the next m
 
 **What the fix brought.** If the host's clock is fast, the snapshot is cut up to 250 ms after the subscription. An independent test set it
 200 ms ahead, and traded without waiting for the confirmation: 12 of 100 such fills were only in the snapshot, and none of 40 with right clocks.
-No fill is lost or given twice. To bound the correction by the gateway's own distance from the leader would narrow it. That was not tried.
+No fill is lost or given twice. To bound the correction by the gateway's own distance from the leader would narrow it. That was not tried
+(`known_issue_a_fast_host_cuts_a_snapshot_at_the_present`). The fix stays, since the bug showed every time at a far gateway with right clocks.

@@ -6,7 +6,7 @@ fixes! {
     AmendmentCountsStopsFills,
     /// A stop that awaits its entry outlives a sweep if that entry does.
     BracketOutlivesSweep,
-    /// A link's cancel by label also ends the order that has that label's companion.
+    /// A link's cancel by label also ends the order that has that label's companion, and a new order repeats that.
     CancelEndsCompanion,
     /// A cancel-many is judged by the roles that its sender had when it ran.
     CancelKeepsItsAuthority,

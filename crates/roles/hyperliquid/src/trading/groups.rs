@@ -81,8 +81,10 @@ impl Trader<'_> {
             // ccxt gives one cloid to all of a group.
             let has_cloid_of =
                 |at: usize| exit.cloid.zip(orders[at].cloid).is_some_and(|(own, its)| own.0 == its.0);
-            let shares_cloid = entry.is_some() && has_cloid_of(0) || pair.is_some() && has_cloid_of(first);
-            let send = || self.send(item, exit, Ties { replaces: None, entry, pair, shares_cloid });
+            let [entry_has_cloid, pair_has_cloid] =
+                [entry.is_some() && has_cloid_of(0), pair.is_some() && has_cloid_of(first)];
+            let ties = Ties { replaces: None, entry, pair, entry_has_cloid, pair_has_cloid };
+            let send = || self.send(item, exit, ties);
             match if entry.and(pair).is_some() { outwait_throttle(send).await } else { send().await } {
                 Err(failure) if !failure.is_final() && statuses.is_empty() => return Err(failure),
                 status => statuses.push(status),

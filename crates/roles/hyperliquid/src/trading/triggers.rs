@@ -18,8 +18,9 @@ pub struct Ties {
     pub replaces: Option<Key>,
     pub entry: Option<Key>,
     pub pair: Option<Key>,
-    /// Its entry or its pair has its cloid, which only one order can have.
-    pub shares_cloid: bool,
+    /// Only one order can have a cloid.
+    pub entry_has_cloid: bool,
+    pub pair_has_cloid: bool,
 }
 
 impl Ties {
@@ -74,13 +75,14 @@ impl Trader<'_> {
                 (TimeInForce::Market, slippage_bps(order.side, price, order.price, release));
         }
         let kind = if matches!(tpsl, Tpsl::Sl) { TriggerKind::Stop } else { TriggerKind::TakeProfit };
-        let (Ties { replaces, entry, pair, shares_cloid }, whole_position) =
+        let (Ties { replaces, entry, pair, .. }, whole_position) =
             (ties, order.reduce_only && order.size.0 == 0);
         let trigger = Trigger { kind, price, entry, pair, whole_position };
-        let label = asked.cloid.and_then(|Cloid(label)| match shares_cloid && release == Release::This {
-            false => Some(label),
+        let label = asked.cloid.and_then(|Cloid(label)| match release {
             // An exit ends with its entry anyway.
-            true => label.companion().filter(|_| entry.is_none()),
+            Release::This if ties.entry_has_cloid => None,
+            Release::This if ties.pair_has_cloid => label.companion(),
+            _ => Some(label),
         });
         let stop =
             Stop { order, trigger, replaces, deadline: Some(self.signed.keys.tag()), label, expires: None };

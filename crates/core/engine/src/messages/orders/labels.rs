@@ -4,7 +4,7 @@ use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::fixes::OrderFix;
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::{AccountId, Entry, Rejection};
+use tidewater_types::{AccountId, Entry, Rejection, SenderId};
 
 use crate::Engine;
 use crate::block::name_of;
@@ -17,6 +17,9 @@ impl Engine {
     pub(super) fn attach_label(&mut self, order: Incoming, label: Label, claim: &mut Claim) {
         let name @ OrderRef { sender, key } = order.name;
         self.trading().clear_ended_labelled(sender, label);
+        if let Some(companion) = self.companion_of(sender, label) {
+            self.trading().clear_ended_labelled(sender, companion);
+        }
         let labelled = Candidate {
             label: Some(label),
             ..claim.candidate(name, order.terms.account, order.terms.market)
@@ -34,6 +37,11 @@ impl Engine {
         }
     }
 
+    pub(in crate::messages) fn companion_of(&self, sender: SenderId, label: Label) -> Option<Label> {
+        (self.access.is_link(sender) && self.block.has(OrderFix::CancelEndsCompanion))
+            .then(|| label.companion())?
+    }
+
     /// An order that is replaced keeps its label for a while: a stop until its replacement has passed its checks, and a queued
     /// order until the seal. Those have room of their own.
     fn room_under(&self, label: Label, order: &Incoming, claim: &Claim) -> usize {
@@ -43,13 +51,17 @@ impl Engine {
     }
 
     /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label
-    /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing.
+    /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing. A new order also
+    /// repeats the label's companion, or half of a pair would be placed.
     fn repeats_label(&self, order: &Incoming, label: Label) -> bool {
         let (sender, old) = (order.name.sender, order.after.copied());
         let is_other = |key| Some(key) != old && !self.keys.is_queued_and_cancelled(sender, key);
+        let is_taken = |label| {
+            self.books.labels().keys(sender, label).any(is_other)
+                || old.is_none() && self.access.links().held_until(sender, label) > self.clock.now()
+        };
         self.access.is_link(sender)
-            && (self.books.labels().keys(sender, label).any(is_other)
-                || old.is_none() && self.access.links().held_until(sender, label) > self.clock.now())
+            && (is_taken(label) || old.is_none() && self.companion_of(sender, label).is_some_and(is_taken))
     }
 
     /// The message has its outcome. Its label is recorded, and kept only if an order rests under it.
