@@ -9,7 +9,8 @@
 - **Fix:** After 10 s a primary takes no more anchors, and fetches them afterwards. A leader hands over. A worker refuses gateways once 64 MiB wait
   for its disk. In a run of 180 s the primary stayed at 548 MB from 110 s on, and the worker stopped at 282. Both were ready 1 s after their disks.
   At first that hand-over stopped blocks for 350 ms, as an independent test, by a model, found: a leader named its successor only once its own vote was synced.
-- **Cost:** Such a replica's executor and workers stop serving after those 10 s, so its gateways move. A comparison for each submission and vertex.
+- **Cost:** Such a replica's executor and workers stop serving after those 10 s, so its gateways move. With one gateway, its clients then saw no block for
+  about 290 ms, as they do when that primary is paused, and two seals lay 205 ms apart. A comparison for each submission and vertex.
 - **Left:** A worker still notes its floors in the log, about a kilobyte for each snapshot. If an archive hangs while the log's disk works, the
   primary votes on, and keeps its anchors until the next snapshot (`known_issue_a_primary_whose_archive_hangs_stops_gathering_anchors`).
   If a leader's workers hang with it, it hands over before its disk counts as hung, and blocks stop for 360 ms, as in 0.4.0. That has had no attempt.
