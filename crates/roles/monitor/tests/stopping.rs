@@ -151,3 +151,12 @@ fn machines_of_a_history_that_was_given_up_say_nothing_of_the_venues_height_or_r
 fn three_survivors_are_not_taken_for_strays_beside_four_that_do_not_trade() {
     assert_eq!(two_histories(3, (10, 7), (0, 0), false).1.committed_height(), Some(900));
 }
+
+/// The price of the test above.
+#[test]
+#[should_panic(expected = "known issue: it gives the stray's rules")]
+fn known_issue_a_stray_says_nothing_of_a_stopped_venues_rules() {
+    let (cluster, now) = two_histories(1, (10, 7), (0, 0), false);
+    let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
+    assert_eq!(upgrade.rules, 4, "known issue: it gives the stray's rules");
+}
