@@ -61,3 +61,4 @@
 | A lost packet outlasted a seal's patience | [lost-packet-outlasted-the-seal](lost-packet-outlasted-the-seal.md) |
 | On a starved host leaders kept handing over, and none lowered the capacity | [leaders-kept-handing-over](leaders-kept-handing-over.md) |
 | A stopped venue followed four strays that traded on 0.4.0 | [four-undated-strays-took-over](four-undated-strays-took-over.md) |
+| Blocks stopped for 360 ms when all of a leader's disks hung | [hung-leader-named-no-successor](hung-leader-named-no-successor.md) |

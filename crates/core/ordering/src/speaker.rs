@@ -133,8 +133,8 @@ impl Primary {
     fn news(&self, now_us: Micros) -> News {
         let (view, ballot) = (&self.view, self.view.ballot());
         let (chain, tip) = (&view.chain, view.chain.tip().id);
-        // A disk that hangs gives no vote, and then four others' must do.
-        let is_stored = ballot.vote == tip || chain.is_disk_hung(now_us) && chain.committed().id == tip;
+        // Its own disk may hang, and then four others' votes must do.
+        let is_stored = ballot.vote == tip || chain.committed().id == tip;
         let successor = match self.role {
             Role::HandingOver(successor) if is_stored => Some(successor),
             _ => None,

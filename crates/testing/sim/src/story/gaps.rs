@@ -189,3 +189,21 @@ fn known_issue_a_cold_start_whose_replay_is_slow_makes_a_block_in_time() {
     });
     assert!(gaps_us.iter().all(|&us| us <= 250 * MS), "stalled for {gaps_us:?} us");
 }
+
+#[test]
+fn a_leader_all_of_whose_disks_hang_hands_over_in_time() {
+    for (seed, topology) in (0..12).zip([Topology::Metro, Topology::Continental].into_iter().cycle()) {
+        play(seed, topology, |world| {
+            let leader = world.witness.leader();
+            for node in [NodeId::Primary(leader), NodeId::Worker(leader, Shard(0))] {
+                let index = world.index(node);
+                world.nodes[index].slow_disk = (5_000 * MS, Micros::MAX);
+            }
+            let end_us = world.now_us() + 2_000 * MS;
+            while world.now_us() < end_us {
+                let gap_us = next_block_us(world);
+                assert!(gap_us < 200 * MS, "seed {seed}: a gap of {gap_us} us");
+            }
+        });
+    }
+}
