@@ -25,3 +25,4 @@
 | `stalled` gave a cold start time that the contract does not | [stalled-excused-a-cold-start](stalled-excused-a-cold-start.md) |
 | The reference model closed a bankrupt account that should wait | [model-missed-a-rebound](model-missed-a-rebound.md) |
 | A test of the command line failed when `status` met an election | [status-met-an-election](status-met-an-election.md) |
+| The reference model fired a stop that still waited for its share | [model-forgot-a-debt](model-forgot-a-debt.md) |

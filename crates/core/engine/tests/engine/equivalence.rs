@@ -252,6 +252,12 @@ fn a_bankrupt_account_that_waits_for_a_rebound_has_the_models_records() {
     run(1_019_373);
 }
 
+#[test]
+fn a_stop_that_waits_for_its_share_as_the_capacity_is_raised_has_the_models_records() {
+    run(2_079_853);
+    run(2_080_551);
+}
+
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {

@@ -66,6 +66,8 @@ pub struct Controls {
     pub stopped: bool,
     pub unconfirmed: bool,
     pub disks_full: bool,
+    /// At the last seal.
+    pub was_capacity_tiny: bool,
     pub reopens: u64,
     traded_at: Option<u64>,
     pause: Pause,

@@ -403,6 +403,9 @@ impl Reference {
     pub fn fire_stops(&mut self, distressed: &[AccountId], fired: &BTreeSet<OrderRef>) {
         let exchange = &mut self.exchange;
         let (now, first_record) = (exchange.now, exchange.records.len());
+        // The model keeps no ledger. A debt is still there in the block that raises the capacity.
+        let is_tiny = exchange.policy.capacity < 1000;
+        let may_lack_share = std::mem::replace(&mut exchange.controls.was_capacity_tiny, is_tiny) || is_tiny;
         for stop in exchange.stops_by(|it| {
             if let Stage::PausedUntil(at) = it.stage { (at <= now).then_some(at) } else { None }
         }) {
@@ -415,7 +418,7 @@ impl Reference {
         }
         while let Some(&stop) = self.exchange.stops_by(Waiting::round).first() {
             if !stop.order.reduce_only
-                && self.exchange.policy.capacity < 1000
+                && may_lack_share
                 && !fired.contains(&stop.name)
                 && self.may_fire(&stop)
             {
