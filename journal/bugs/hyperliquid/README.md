@@ -86,3 +86,4 @@
 | A new socket's first fills and book lacked a trade that its client had confirmed | [first-snapshots-lacked-a-trade](first-snapshots-lacked-a-trade.md) |
 | `cancelByCloid` succeeded, and the pair's stop-loss still sold | [cancel-left-half-a-pair](cancel-left-half-a-pair.md) |
 | A modify that had ended its old order was told that it never ran | [refused-modify-never-ran](refused-modify-never-ran.md) |
+| A modify that had ended half a pair said that it changed nothing | [modify-of-a-pair-changed-nothing](modify-of-a-pair-changed-nothing.md) |

@@ -347,8 +347,11 @@ impl<'a> Trader<'a> {
                 Err(_) => {}
             }
         }
-        Failure::declined(
-            "this modify changed nothing, and an order with its cloid may be open. Ask orderStatus",
-        )
+        Failure::declined(match Box::pin(self.may_have_cancelled(item)).await {
+            true => {
+                "this modify placed nothing, but an earlier copy may have ended its old order. Ask orderStatus"
+            }
+            false => "this modify changed nothing, and an order with its cloid may be open. Ask orderStatus",
+        })
     }
 }

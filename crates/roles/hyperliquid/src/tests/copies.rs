@@ -299,3 +299,22 @@ async fn a_modify_that_has_ended_its_old_order_is_not_told_later_that_it_never_r
         assert_eq!(says, [has_cancelled, !has_cancelled], "{said}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_one_that_has_ended_half_of_a_pair_told_that_it_changed_nothing() {
+    for has_cancelled in [false, true] {
+        let (rig, exits) = (Rig::new(|_, _| None).await, exits_of_one_cloid());
+        let (signed, second) = (signed(&rig.account.link.channel, None), Key([2; 16]));
+        let stop = waiting(second, tidewater_types::stops::Trigger::stop(Price(900)));
+        lock(&rig.venue).waiting.insert(second, WaitingStop { label: cloid(1).0.companion(), ..stop });
+        if has_cancelled {
+            lock(&rig.venue).run(signed.keys.of_other(0), Action::Cancel { order: Key([1; 16]) });
+        }
+        let [order, _] = exits;
+        let modifies = [actions::Modify { oid: crate::names::OrderName::Cloid(cloid(1)), order }];
+        let trader = Trader::to_modify(&signed, &rig.account, &modifies).await.unwrap();
+        let said = trader.modify(0, &modifies[0]).await.err().unwrap().message;
+        let says = ["may have ended its old order", "changed nothing"].map(|words| said.contains(words));
+        assert_eq!(says, [has_cancelled, !has_cancelled], "{said}");
+    }
+}
