@@ -55,3 +55,4 @@
 | A holder of great weight was held back with the tiny shares around it | [tiny-shares-held-back-a-large-one](tiny-shares-held-back-a-large-one.md) |
 | A crowd that woke at once stopped every worker | [waking-crowd-stopped-every-worker](waking-crowd-stopped-every-worker.md) |
 | Workers whose turns were long never raised a level again | [long-turns-froze-the-level](long-turns-froze-the-level.md) |
+| A closing order can get `OpenInterest` though that would not bar it | [closing-order-is-rejected-unread](closing-order-is-rejected-unread.md) |
