@@ -171,6 +171,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | What reviews found, and what was left as it is | [review](review.md) |
 | Whether eased checks were rightly eased | [loosened-checks](loosened-checks.md) |
 | Whether the tests that changed with rules 5 are as strict | [changed-tests](changed-tests.md) |
+| The same for the later fixes, and which claims that nothing can be done hold | [later-changed-tests](later-changed-tests.md) |
 | Tests of real processes that do not depend on luck | [tests-without-luck](tests-without-luck.md) |
 | Putting three of them back, and two blunt ambushes | [checks-put-back](checks-put-back.md) |
 | What belongs in the manual | [short-manual](short-manual.md) |

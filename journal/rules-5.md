@@ -46,3 +46,12 @@ The same with 1aefd37f, whose gateways also remember the keys that they have jus
 | 1 | 29.4, 40.2 | 0.3% | 29.9, 46.8 | 0.1% |
 | 2 | 28.9, 36.4 | 2.7% | 32.7, 45.3 | 2.8% |
 | 3 | 31.0, 40.2 | 0.1% | 37.8, 64.0 | 3.4% |
+
+The last fixes, against the build before them. On a cancel's path they set a bit for each key, and add a load at the worker and three
+branches. All six runs kept every promise, and stolen time explains more than the builds do.
+
+| run | d8cbd627: p50, p99, ms | stolen | 2bad44d5: p50, p99, ms | stolen |
+|---|---|---|---|---|
+| 1 | 37.0, 53.5 | 3.0% | 34.1, 45.8 | 0.7% |
+| 2 | 37.1, 59.5 | 2.7% | 29.8, 37.2 | 0.1% |
+| 3 | 30.1, 40.6 | 0.07% | 28.9, 37.1 | 0.07% |
