@@ -49,3 +49,4 @@
 | Gateways left a relay together, for a lag that nobody would notice | [relays-were-left-in-herds](relays-were-left-in-herds.md) |
 | Several copies of a key lacked the mark `duplicate`, or none did | [several-copies-or-none-were-unmarked](several-copies-or-none-were-unmarked.md) |
 | A new `depth` feed froze for ever after an outage, with no error | [new-depth-feed-froze](new-depth-feed-froze.md) |
+| A key that was sent once was marked `duplicate` | [copy-that-ran-was-marked](copy-that-ran-was-marked.md) |

@@ -80,7 +80,10 @@ impl Copies {
             // A look-up may have found its key committed before its worker spoke.
             copy.duplicate |=
                 copy.stage == Stage::Acked && matches!(decline, Decline::Duplicate) && copy.hedges.is_empty();
-            return self.end_hedge(judge, ticket, |it| it.worker == worker, decline, cx);
+            // Then this may be of the attempt that was awaited, and an abandoned one at the same worker may be what ran.
+            let (is_acked, spare) = (copy.stage == Stage::Acked, copy.hedges.spare());
+            let is_it = |it: &Attempt| it.worker == worker && (!is_acked || Some(*it) == spare);
+            return self.end_hedge(judge, ticket, is_it, decline, cx);
         }
         if let Some(spare) = copy.hedges.take_spare() {
             return Self::wait_for(spare, ticket, copy, cx);

@@ -2,7 +2,7 @@
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
-use tidewater_types::peer::{Notice, ToGateway};
+use tidewater_types::peer::{Decline, Notice, ToGateway};
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
@@ -105,4 +105,26 @@ fn a_retry_is_marked_if_a_copy_that_was_given_up_ran() {
     rig.claims.insert(serial);
     rig.notify(&entry, ran(&entry));
     assert_eq!(finals(&mut rig), [(2, outcome(true))]);
+}
+
+#[test]
+fn a_late_decline_of_a_second_attempt_does_not_end_the_first_at_the_same_worker() {
+    let mut rig = finalized();
+    let entry = rig.submit_order(1);
+    let first = rig.submission();
+    (0..7).for_each(|replica| _ = rig.faults.insert(worker(replica), Fault::Down));
+    rig.run_ms(20);
+    rig.submissions.clear();
+    rig.faults.remove(&first.0);
+    rig.run_ms(300);
+    let second = rig.submission();
+    assert_eq!(second.0, first.0);
+
+    rig.claims.insert(first.1.serial);
+    rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+    rig.decline(&second, Decline::Duplicate);
+    pass_over(&mut rig, &entry, second.1.serial);
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(finals(&mut rig), [(1, outcome(false))]);
 }
