@@ -168,6 +168,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | How the benchmark's makers quote after a price jump | [requoting](requoting.md) |
 | An independent audit of every block and reply under load | [audit-under-load](audit-under-load.md) |
 | What the last check of 0.4.0 found, and what it did not finish | [last-check](last-check.md) |
+| The same for 0.5.0 | [last-check-of-the-fixes](last-check-of-the-fixes.md) |
 | What reviews found, and what was left as it is | [review](review.md) |
 | Whether eased checks were rightly eased | [loosened-checks](loosened-checks.md) |
 | Whether the tests that changed with rules 5 are as strict | [changed-tests](changed-tests.md) |
