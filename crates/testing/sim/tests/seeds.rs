@@ -237,17 +237,17 @@ fn a_change_of_workers_in_an_overload_between_continents_is_fair() {
     assert_all_pass(50..56, tidewater_sim::change_shards_in_an_overload_between_continents);
 }
 
-/// A few in ten thousand. A change of timing moves them to other seeds.
+/// A few in ten thousand. A change of timing moves them to other seeds. These two fail in a debug build as in a release.
 #[test]
 #[should_panic(expected = "and there was none")]
 fn known_issue_a_rare_seed_says_no_outage_that_its_witness_did_not_see() {
-    assert_all_pass(5_001_610..5_001_611, run);
+    assert_all_pass(5_007_659..5_007_660, run);
 }
 
 #[test]
 #[should_panic(expected = "broken: wrongly_throttled")]
 fn known_issue_a_rare_seed_throttles_nobody_within_its_share() {
-    assert_all_pass(5_016_829..5_016_830, run);
+    assert_all_pass(5_001_929..5_001_930, run);
 }
 
 #[test]
