@@ -50,3 +50,4 @@
 | Several copies of a key lacked the mark `duplicate`, or none did | [several-copies-or-none-were-unmarked](several-copies-or-none-were-unmarked.md) |
 | A new `depth` feed froze for ever after an outage, with no error | [new-depth-feed-froze](new-depth-feed-froze.md) |
 | A key that was sent once was marked `duplicate` | [copy-that-ran-was-marked](copy-that-ran-was-marked.md) |
+| Outcomes are slower after a region is lost | [region-loss-got-slower](region-loss-got-slower.md) |
