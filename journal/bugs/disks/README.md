@@ -2,6 +2,7 @@
 
 | bug | entry |
 |---|---|
+| A log that was deleted while open went on taking writes for up to a minute | [deleted-log-took-writes](deleted-log-took-writes.md) |
 | A cold start that could read no snapshot never ended | [no-snapshot-was-readable](no-snapshot-was-readable.md) |
 | One failed read or write deleted the whole index of the past | [one-error-cleared-the-index](one-error-cleared-the-index.md) |
 | A start removed the newest input if it could not read it | [unread-tail-was-removed](unread-tail-was-removed.md) |

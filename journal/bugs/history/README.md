@@ -2,6 +2,7 @@
 
 | what went wrong | entry |
 |---|---|
+| A busy store's errors were taken for refusals of conditions and of checksums | [store-errors-were-misread](store-errors-were-misread.md) |
 | `status` exited 0 while an archive follower lacked blocks | [archive-went-by-a-stale-listing](archive-went-by-a-stale-listing.md) |
 | `backup` exited 0 on a copy that lacked fates, which `verify` then failed | [backup-missed-gaps-in-fates](backup-missed-gaps-in-fates.md) |
 | The backup of a follower that was cut off exited 0, however old it was | [backup-of-a-cut-off-follower](backup-of-a-cut-off-follower.md) |

@@ -1,6 +1,7 @@
 //! The archive in an S3-compatible store, under `PREFIX/venue-ID/epoch-NUMBER/` and `PREFIX/venue-ID/spans/`.
 
 mod credentials;
+mod errors;
 mod folder;
 mod listing;
 
@@ -25,6 +26,7 @@ use tidewater_types::{Digest, codec};
 use tokio::runtime::Runtime;
 
 pub use self::credentials::Credentials;
+use self::errors::{classify, refuses_conditions, refuses_the_form};
 pub use self::folder::StoredEpochs;
 
 /// A larger file goes up in parts of this size.
@@ -44,7 +46,7 @@ const READS_AT_ONCE: usize = 16;
 pub struct Bucket {
     client: AmazonS3,
     /// They have no limit of their own on silence, which would run from the start of a request. The first sends checksums, which
-    /// a bucket with Object Lock demands and some stores refuse. So each takes over when the other has failed.
+    /// a bucket with Object Lock demands and some stores refuse. So each takes over when the other has been refused.
     uploaders: [AmazonS3; 2],
     omits_checksums: AtomicBool,
     silence: Duration,
@@ -102,6 +104,12 @@ impl Bucket {
             return Err(io::Error::new(ErrorKind::TimedOut, format!("an upload took over {patience:?}")));
         };
         result.map_err(classify)
+    }
+
+    fn note_failed_upload(&self, error: &io::Error, omitted_checksums: bool) {
+        if refuses_the_form(error) {
+            self.omits_checksums.store(!omitted_checksums, Relaxed);
+        }
     }
 
     /// Narrows it to one venue's folder, so that two venues given one prefix do not mix their blocks.
@@ -170,14 +178,6 @@ impl Bucket {
         let folder = self.folder(epoch)?;
         let got = self.runtime.block_on(self.client.get(&folder.clone().join(name)));
         got.map_err(|error| self.runtime.block_on(self.explain(error, (&folder, name), None)))
-    }
-}
-
-/// The library keeps only "not found" apart.
-fn classify(error: object_store::Error) -> io::Error {
-    match error {
-        object_store::Error::PermissionDenied { .. } => io::Error::new(ErrorKind::PermissionDenied, error),
-        error => error.into(),
     }
 }
 
@@ -259,7 +259,7 @@ impl Store for Bucket {
             }
             self.patiently(upload.finish()).await.map(drop)
         };
-        self.runtime.block_on(upload).inspect_err(|_| self.omits_checksums.store(!omits_checksums, Relaxed))
+        self.runtime.block_on(upload).inspect_err(|error| self.note_failed_upload(error, omits_checksums))
     }
 
     fn replace(&self, epoch: Epoch, name: &str, before: &[u8], mut content: &[u8]) -> io::Result<bool> {
@@ -268,23 +268,26 @@ impl Store for Bucket {
         if self.runtime.block_on(found.bytes())? != before {
             return Ok(false);
         }
-        let uploader = &self.uploaders[usize::from(self.omits_checksums.load(Relaxed))];
+        let omits_checksums = self.omits_checksums.load(Relaxed);
+        let uploader = &self.uploaders[usize::from(omits_checksums)];
         let upload = uploader.put_opts(&path, content.to_vec().into(), unchanged.into());
         match self.runtime.block_on(self.patiently(async { Ok(upload.await) }))? {
             Ok(_) => Ok(true),
             Err(object_store::Error::Precondition { .. }) => Ok(false),
-            // Some stores refuse any condition.
-            Err(_) => {
+            Err(error) if refuses_conditions(&error) => {
                 Ok(self.get(epoch, name)? == before && self.put(epoch, name, &mut content).map(|()| true)?)
+            }
+            Err(error) => {
+                Err(classify(error)).inspect_err(|error| self.note_failed_upload(error, omits_checksums))
             }
         }
     }
 
     /// S3 answers 204 for a file that is gone already, and some other stores 404.
     fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
-        match self.runtime.block_on(self.client.delete(&self.folder(epoch)?.join(name))) {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            deleted => Ok(deleted?),
+        match self.runtime.block_on(self.client.delete(&self.folder(epoch)?.join(name))).map_err(classify) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            deleted => deleted,
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::Bucket;
 
 impl Bucket {
     /// The names that sort between two others, in order and with their lengths. S3 lists in order, so no later page is asked
-    /// for. Its directory buckets and some other stores do not, and are listed to the end.
+    /// for. Some other stores do not, and are listed to the end.
     pub(crate) async fn names_between(
         &self,
         folder: &Path,

@@ -10,6 +10,15 @@ use tidewater_types::Epoch;
 
 /// A store that lists these `keys`, of ten bytes each. Any other request gets the `status` for its head.
 fn open(url: &str, keys: &'static [&str], status: fn(&str) -> u16) -> Bucket {
+    answering(url, keys, move |head| (status(head), ""))
+}
+
+/// The same, with S3's code for the error if there is one.
+fn answering(
+    url: &str,
+    keys: &'static [&str],
+    mut answer: impl FnMut(&str) -> (u16, &'static str) + Send + 'static,
+) -> Bucket {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -27,7 +36,10 @@ fn open(url: &str, keys: &'static [&str], status: fn(&str) -> u16) -> Bucket {
             );
             let (status, body) = match head.contains("list-type=") {
                 true => (200, format!("<ListBucketResult>{files}</ListBucketResult>")),
-                false => (status(&head), String::new()),
+                false => match answer(&head) {
+                    (status, "") => (status, String::new()),
+                    (status, code) => (status, format!("<Error><Code>{code}</Code></Error>")),
+                },
             };
             let length = body.len();
             write!(&stream, "HTTP/1.1 {status} X\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: {length}\r\n\r\n{body}")
@@ -100,4 +112,40 @@ fn a_file_is_replaced_on_the_condition_that_it_is_unchanged_where_the_store_take
     assert!(!replace(b"other", |_| 200));
     assert!(!replace(b"", |head| if head.contains("if-match: \"1\"") { 412 } else { 200 }));
     assert!(replace(b"", |head| if head.contains("if-match") { 400 } else { 200 }));
+}
+
+#[test]
+fn a_condition_is_not_dropped_because_the_store_was_busy() {
+    let passing =
+        [(409, "ConditionalRequestConflict"), (503, "SlowDown"), (500, ""), (400, "RequestTimeout")];
+    for failure in passing {
+        let busy = answering(
+            "s3://record",
+            &[],
+            move |head| if head.contains("if-match") { failure } else { (200, "") },
+        );
+        assert!(busy.replace(Epoch(0), "span", b"", b"").is_err(), "{failure:?}");
+    }
+    let unable = |head: &str| if head.contains("if-match") { (501, "NotImplemented") } else { (200, "") };
+    assert!(answering("s3://record", &[], unable).replace(Epoch(0), "span", b"", b"").unwrap());
+}
+
+#[test]
+fn checksums_are_not_dropped_because_the_store_was_busy() {
+    for failure in [(503, "SlowDown"), (400, "RequestTimeout")] {
+        let locked = answering("s3://record", &[], move |head| match head.contains("x-amz-checksum-") {
+            _ if head.contains("/first") => failure,
+            true => (200, ""),
+            false => (400, "InvalidRequest"),
+        });
+        locked.put(Epoch(0), "first", &mut io::empty()).unwrap_err();
+        put(&locked).unwrap();
+    }
+}
+
+#[test]
+fn a_missing_bucket_says_nothing_of_a_file() {
+    let bucket = answering("s3://record", &["epoch-0000/span"], |_| (404, "NoSuchBucket"));
+    assert_eq!(Fault::of(&bucket.get(Epoch(0), "span").unwrap_err()), Fault::Passing);
+    bucket.delete(Epoch(0), "span").unwrap_err();
 }

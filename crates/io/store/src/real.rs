@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
 use nix::fcntl::posix_fadvise;
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use tidewater_archive::Piece;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
@@ -272,6 +273,10 @@ impl Writer {
                 // After a failed sync Linux keeps the pages and calls them clean. A restart would read
                 // them back, and vouch for records that are not on the disk.
                 file.sync_data().inspect_err(|_| _ = posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED))?;
+                // An open file takes writes and syncs after it has been deleted, and no restart would find them.
+                if statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK)?.stx_nlink == 0 {
+                    return Err(io::Error::new(io::ErrorKind::NotFound, "it has been deleted"));
+                }
                 self.open = Some((path, file));
                 Ok(())
             }

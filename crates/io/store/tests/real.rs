@@ -45,6 +45,19 @@ fn nothing_is_written_to_a_folder_that_has_taken_its_place() {
 }
 
 #[test]
+fn a_write_to_a_log_that_was_deleted_while_open_fails() {
+    let (folder, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+    let mut disk = RealDisk::open(folder.path(), Arc::new(move || _ = woken.send(()))).unwrap();
+    disk.prepare("log", 8_192);
+    disk.write("log", 0, vec![1; 4_096]);
+    assert_eq!(wakes.iter().take(2).count(), 2);
+    std::fs::remove_file(folder.path().join("log")).unwrap();
+    disk.write("log", 4_096, vec![2; 4_096]);
+    wakes.recv().unwrap();
+    assert!(disk.completed().unwrap_err().to_string().contains("deleted"));
+}
+
+#[test]
 fn removing_one_name_of_a_large_file_leaves_the_other_whole() {
     let folder = tempfile::tempdir().unwrap();
     let [kept, removed] = ["kept", "removed"].map(|name| folder.path().join(name));

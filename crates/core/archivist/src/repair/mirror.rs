@@ -170,7 +170,9 @@ impl Mirror {
         if self.intruded.take() == Some((self.remote.epoch, self.remote.attempt)) {
             self.remote.move_on();
         }
-        self.whole_us = self.remote.since_us.values().copied().fold(now_us, Micros::min);
+        // A store that is down and was never listed may lack anything.
+        let known_us = if self.is_down() && self.remote.listed_us.is_none() { self.whole_us } else { now_us };
+        self.whole_us = self.remote.since_us.values().copied().fold(known_us, Micros::min);
         self.lag_us = now_us - self.whole_us;
         let store =
             Arc::new(Attempt { store: self.store.clone(), prefix: attempt_prefix(self.remote.attempt) });

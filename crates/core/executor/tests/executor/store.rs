@@ -293,3 +293,14 @@ fn the_copy_falls_behind_while_a_request_to_the_store_hangs() {
         assert!(lag_s.contains(&world.metric(executor(0), "archive_store_wait_seconds")));
     }
 }
+
+#[test]
+fn the_copy_falls_behind_at_a_node_that_starts_while_the_store_is_down() {
+    let (mut world, store) = venue(1, frequent());
+    world.trade_ms(3_000, 1);
+    store.set_down(true);
+    let disk = world.kill(executor(0));
+    world.start_replica(0, frequent(), disk);
+    world.trade_ms(20_000, 1);
+    assert!((18.0..22.0).contains(&world.metric(executor(0), "archive_store_lag_seconds")));
+}
