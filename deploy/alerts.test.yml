@@ -154,6 +154,13 @@ tests:
       - { eval_time: 100m, expr: 'count(ALERTS{alertname="DiskFilling", alertstate="firing"})', exp_samples: [value: 1] }
   - interval: 1m
     input_series:
+      - { series: 'tidewater_public_certificate_failing{node="gateway-0"}', values: 0x5 1x10 }
+      - { series: 'tidewater_public_certificate_expiry_seconds{node="gateway-1"}', values: 605100x15 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'count(ALERTS{alertname="PublicCertificateFailing", alertstate="firing"})' }
+      - { eval_time: 12m, expr: 'count(ALERTS{alertname="PublicCertificateFailing", alertstate="firing"})', exp_samples: [value: 2] }
+  - interval: 1m
+    input_series:
       - { series: 'tidewater_archive_lag_seconds{node="executor-0"}', values: 10x5 60+60x10 }
     promql_expr_test:
       - { eval_time: 6m, expr: 'count(ALERTS{alertname="ArchiveBehind", alertstate="firing"})' }

@@ -268,6 +268,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} will be full within a day."
 
+      - alert: PublicCertificateFailing
+        expr: tidewater_public_certificate_failing == 1 or tidewater_public_certificate_expiry_seconds - time() < 7 * 86400
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot use its new public certificate, or the one that it shows has under a week left."
+
       - alert: ArchiveBehind
         expr: tidewater_archive_lag_seconds > 120
         for: 2m

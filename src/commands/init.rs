@@ -3,11 +3,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use clap::builder::PossibleValuesParser;
 use tidewater_config::tls::Rotation;
 use tidewater_config::{ClusterFile, Edit, Folder, HostList, Plan};
-use tidewater_monitor::{Sample, check_retired};
+use tidewater_monitor::{Clearance, Sample, check_retired};
 use tidewater_types::NodeId;
 
 use super::table::print;
@@ -26,8 +26,8 @@ pub struct Args {
     /// address, or a key that has leaked
     #[arg(long, value_name = "HOST")]
     replace: Vec<String>,
-    /// Allow an edit that shuts out more than three replicas, since the venue is stopped. Their successors
-    /// then need the old machines' data, or a restore
+    /// Allow an edit that leaves fewer than four running replicas, as when the venue is stopped. Their successors
+    /// may then need the old machines' data, or a restore
     #[arg(long)]
     stopped: bool,
     /// Replace the certificate authority in three steps, in this order, with a rolling restart after each
@@ -67,6 +67,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             seen.and_then(|(file, now)| now.has_members_of(file, node)) == Some(true)
         })
         .map_err(anyhow::Error::msg)?;
+    }
+    let losing_keys = if args.stopped { Vec::new() } else { plan.shut_out() };
+    if let Some(before) = before.as_ref().filter(|_| !losing_keys.is_empty())
+        && let Some(now) = sample.as_ref()
+    {
+        let clearance = Clearance::to_shut_out(&losing_keys, before, now);
+        ensure!(
+            clearance.ok,
+            "this edit would stop the venue. {}\nNothing has changed. Bring back or replace the replicas that are down \
+             first, or move fewer at once. If the old machines must be shut out whatever that costs, add --stopped",
+            clearance.causes.join("\n")
+        );
+        if now.reports.is_empty() {
+            print(
+                "No node answers, so it is not known whether the venue can spare the machines that this edit shuts out.\n",
+            )?;
+        }
     }
     let changes = plan.write(rotation.map(|(step, _)| step))?;
     if before.is_none() {

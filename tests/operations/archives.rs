@@ -15,13 +15,14 @@ const OLD: NodeId = NodeId::Follower(FollowerId(0));
 const NEW: NodeId = NodeId::Follower(FollowerId(1));
 
 impl Deployment {
-    fn edit_list(&mut self, from: &str, to: &str) {
+    fn edit_list(&mut self, from: &str, to: &str) -> String {
         let path = self.dir.path().join("hosts.toml");
         let list = fs::read_to_string(&path).unwrap();
         assert!(list.contains(from), "{list}");
         fs::write(&path, list.replace(from, to)).unwrap();
-        succeed(self.dir.path(), "init hosts.toml --dir .");
+        let said = succeed(self.dir.path(), "init hosts.toml --dir .");
         self.cluster = ClusterFile::load(&self.cluster.folder.cluster_file()).unwrap();
+        said
     }
 
     fn is_healthy(&self) -> bool {
@@ -93,4 +94,25 @@ fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
     let request = requests.recv_timeout(PATIENCE).expect("the follower asks the store");
     let parts = ["GET /record?", "live%2Fvenue-", "epoch-0000", "Credential=the-archive/"];
     assert!(parts.iter().all(|part| request.contains(part)), "{request}");
+}
+
+#[test]
+fn an_archive_that_loses_its_setting_does_not_start_until_its_mark_is_removed() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
+    venue.stop(|node| node == OLD);
+    let said = venue.edit_list(", archive = true", "");
+    let (folder, log) = (venue.folder_of(OLD), venue.dir.path().join("follower-0.log"));
+    venue.start(|node| node == OLD, "");
+    let mut exit = None;
+    eventually("the follower stop", || {
+        exit = venue.nodes.get_mut(&OLD).unwrap().0.try_wait().unwrap();
+        exit.is_some()
+    });
+    let (mark, log) = (folder.data(OLD).join(".archive"), fs::read_to_string(log).unwrap());
+    assert!(exit.unwrap().code() == Some(78) && log.contains(mark.to_str().unwrap()), "{log}");
+    assert!(said.contains("follower-0 is no longer an archive"), "{said}");
+
+    fs::remove_file(mark).unwrap();
+    venue.start(|node| node == OLD, "");
+    await_status(venue.dir.path(), all_agree);
 }

@@ -115,8 +115,9 @@ fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
     let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     let names: Vec<&str> = words.filter(|word| word.starts_with("tidewater_")).collect();
     assert!(names.len() > 10);
-    // This venue has no store and no outvoted replica, without which those are not exported. Unit tests read them.
-    let is_due = |name: &&str| !name.starts_with("tidewater_archive_store_") && *name != "tidewater_outvoted";
+    // This venue has no store, outvoted replica or public certificate, without which those are not exported. Other tests read them.
+    let absent = ["tidewater_archive_store_", "tidewater_outvoted", "tidewater_public_certificate_expiry_"];
+    let is_due = |name: &&str| !absent.iter().any(|it| name.starts_with(it));
     for name in names.into_iter().filter(is_due) {
         assert!(exported.contains(&format!("\n{name}{{")), "{name}");
     }

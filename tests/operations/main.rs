@@ -4,6 +4,7 @@ mod archives;
 mod backups;
 #[path = "../calm/mod.rs"]
 mod calm;
+mod certificates;
 mod clock;
 mod deploy;
 mod deployment;
@@ -12,6 +13,7 @@ mod files;
 mod four_left;
 mod history;
 mod mock_store;
+mod moves;
 mod power;
 #[path = "../room/mod.rs"]
 mod room;

@@ -2,6 +2,10 @@
 
 | what went wrong | entry |
 |---|---|
+| A follower that lost `archive = true` deleted the only copy of old blocks | [demoted-archive](demoted-archive.md) |
+| A gateway that could not use its public certificate was called ready | [bad-public-certificate-was-ready](bad-public-certificate-was-ready.md) |
+| `status` passed a node that had missed a restart and still trusted a dropped authority | [dropped-authority-still-trusted](dropped-authority-still-trusted.md) |
+| With one replica down, `init` accepted a move of three others, and `status` then gave a cure that failed | [move-stopped-the-venue](move-stopped-the-venue.md) |
 | A host that missed a change of the number of workers exited in a loop | [absent-host-after-resharding](absent-host-after-resharding.md) |
 | A change of region swapped an archive with a plain follower, which deleted the old blocks | [archive-swapped-by-a-region](archive-swapped-by-a-region.md) |
 | A node with an empty cluster file, authority or key was restarted for ever | [bad-file-restarts-for-ever](bad-file-restarts-for-ever.md) |

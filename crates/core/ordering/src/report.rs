@@ -101,7 +101,8 @@ impl Primary {
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
             let running =
                 Vec::from_iter(replicas.clone().filter(|(_, it)| it.remembers()).map(|(replica, _)| replica));
-            if standings.clone().count() == REPLICAS - 1 && running.len() == QUORUM - 1 {
+            let could_be_six = standings.clone().count() == REPLICAS - 1 && count(Standing::Blank) <= 2;
+            if could_be_six && running.len() == QUORUM - 1 {
                 return Some(format!(
                     "the seventh replica, which may still be running, with commits that these six lack. If it \
                      is known to be down, restart {}, and six will do",

@@ -34,6 +34,17 @@ impl Plan {
         self.before.iter().try_for_each(|before| revise::check_quorum_stays(before, &self.cluster, &runs))
     }
 
+    /// The replicas' nodes whose keys this edit shuts out.
+    pub fn shut_out(&self) -> Vec<NodeId> {
+        let Some(before) = &self.before else { return Vec::new() };
+        let stays = |&node: &NodeId| node.replica().is_some() && self.cluster.contains(node);
+        before
+            .processes()
+            .filter(stays)
+            .filter(|&it| before.generation(it) != self.cluster.generation(it))
+            .collect()
+    }
+
     /// Returns what has changed, unless the venue is new. Later plans return that again until [`Self::note_reported`].
     pub fn write(&self, step: Option<Rotation>) -> Result<Option<Vec<Change>>, Error> {
         let Self { reported, cluster: cluster @ ClusterFile { folder, .. }, .. } = self;

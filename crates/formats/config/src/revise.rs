@@ -101,6 +101,11 @@ pub enum Change {
         old_host: String,
         host: String,
     },
+    /// A follower that loses `archive = true`.
+    Demoted {
+        node: NodeId,
+        host: String,
+    },
     /// Its settings or its certificate, which it reads only when it starts.
     Restart {
         node: NodeId,
@@ -121,6 +126,8 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
         _ => before.listeners(node) != now.listeners(node),
     };
     let nodes: BTreeSet<NodeId> = before.processes().chain(now.processes()).collect();
+    let is_archive =
+        |file: &ClusterFile, node| matches!(node, NodeId::Follower(id) if file.follower(id).archive);
     let change = |node| {
         let host = |file: &ClusterFile| file.contains(node).then(|| file.host(node).to_owned());
         Some(match (host(before), host(now)) {
@@ -128,6 +135,9 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
             (Some(host), None) => Change::Removed { node, host },
             (Some(old_host), Some(host)) if before.generation(node) != now.generation(node) => {
                 Change::Replaced { node, old_host, host }
+            }
+            (_, Some(host)) if is_archive(before, node) && !is_archive(now, node) => {
+                Change::Demoted { node, host }
             }
             (_, Some(host)) if everywhere || differs(node) || issued.contains(&node) => {
                 Change::Restart { node, host }
@@ -149,6 +159,10 @@ impl fmt::Display for Change {
             Self::Replaced { node, old_host, host } => {
                 write!(f, "{node} has moved, and its key on {old_host} is shut out: start it on {host}")
             }
+            Self::Demoted { node, host } => write!(
+                f,
+                "{node} is no longer an archive. If its old blocks may go, delete data/{node}/.archive on {host}, and restart it"
+            ),
             Self::Restart { node, host } => write!(f, "{node} has changed: restart it on {host}"),
         }
     }

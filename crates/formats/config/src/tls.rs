@@ -6,6 +6,7 @@
 
 mod authority;
 mod decree;
+mod trust;
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -24,6 +25,7 @@ use tidewater_types::{GatewayId, NodeId};
 
 pub use self::authority::{Authority, Rotation};
 pub use self::decree::{DecreeVerifier, sign_decree};
+pub use self::trust::Trust;
 use crate::{ClusterFile, Error, Folder};
 
 /// A name that every gateway's certificate carries, beside the gateway's own host.

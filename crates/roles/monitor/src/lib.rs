@@ -1,6 +1,7 @@
 //! The operator's view of a whole venue, gathered from its nodes' admin endpoints.
 
 mod builds;
+mod certificates;
 mod finances;
 mod hashes;
 mod load;

@@ -99,6 +99,7 @@ impl Overview {
                 .filter(|(node, _)| !shards::is_retiring(cluster, node.0) || now.silent.contains_key(&node.0))
                 .chain(short_archives(cluster, now))
                 .chain(other_members(cluster, now))
+                .chain(crate::certificates::problems(cluster, now))
                 .chain(wrong_clocks(now).into_iter().filter(|(node, _)| steers_the_clock(*node)))
                 .chain(shards::problem(cluster, now))
                 .collect(),
@@ -208,6 +209,7 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     let others = wrong_clocks(now).into_iter().filter(|(node, _)| !steers_the_clock(*node));
     warnings.extend(others.map(|(node, fault)| format!("{} {fault}.", node.0)));
     warnings.extend(incomplete_past(cluster, now));
+    warnings.extend(crate::certificates::warnings(now));
     let slow: BTreeSet<_> =
         now.metrics("slow_gateway", &[]).filter_map(|(_, it)| label(it, "gateway")).collect();
     warnings.extend(slow.iter().map(|gateway| format!("{gateway} is slow, so blocks do not wait for it.")));

@@ -5,6 +5,7 @@ use tidewater_config::ClusterFile;
 use tidewater_types::{GatewayId, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::Sample;
+use crate::certificates::would_lose_its_public_certificate;
 use crate::hashes::Hashes;
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -39,6 +40,24 @@ impl Clearance {
                     "{archive} is an archive. Blocks that it alone has cannot be read meanwhile."
                 ));
             }
+        }
+        Self { ok: this.causes.is_empty(), ..this }
+    }
+
+    /// The same for replicas' nodes whose keys are to be shut out. Nothing is lost with machines that are already gone.
+    pub fn to_shut_out(nodes: &[NodeId], cluster: &ClusterFile, now: &Sample) -> Self {
+        let is_linked = |node| {
+            let replica = NodeId::replica(node).map(|it| it.to_string()).unwrap_or_default();
+            let is_its_like = |peer| match (peer, node) {
+                (NodeId::Worker(_, shard), NodeId::Worker(_, its)) => shard == its,
+                pair => matches!(pair, (NodeId::Primary(_), NodeId::Primary(_))),
+            };
+            now.metrics("linked", &[("replica", &replica)])
+                .any(|(peer, it)| is_its_like(peer) && it.value > 0.0)
+        };
+        let mut this = Self::default();
+        if nodes.iter().any(|&node| now.reports.contains_key(&node) || is_linked(node)) {
+            this.judge_replicas(nodes, cluster, now);
         }
         Self { ok: this.causes.is_empty(), ..this }
     }
@@ -85,6 +104,11 @@ impl Clearance {
             all.iter().any(|&it| nodes.contains(&it) && may_be_ready(it, now))
                 && all.iter().all(|&it| nodes.contains(&it) || not_ready(it, now).is_some())
         };
+        for node in nodes.iter().filter(|&&node| would_lose_its_public_certificate(node, now)) {
+            self.causes.push(format!(
+                "{node} would lose its public certificate, since it cannot use the new files."
+            ));
+        }
         let for_traders = gateways(ClusterFile::is_for_traders);
         let is_quick =
             |it: &NodeId| now.metrics("slow_gateway", &[("gateway", &it.to_string())]).next().is_none();

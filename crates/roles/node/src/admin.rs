@@ -48,6 +48,7 @@ struct Admin {
     for_traders: bool,
     throttles: Arc<Mutex<ThrottleLog>>,
     authority: tls::DecreeVerifier,
+    trust: tls::Trust,
 }
 
 type Remotes = State<Arc<Admin>>;
@@ -61,6 +62,7 @@ pub(crate) fn open(
     cluster: &ClusterFile,
     node: NodeId,
     remotes: Vec<Remote>,
+    trust: tls::Trust,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let listener = listen(cluster, cluster.admin_address(node))?;
     for remote in &remotes {
@@ -71,6 +73,7 @@ pub(crate) fn open(
         venue: cluster.venue_id().to_string(),
         remotes,
         authority: tls::DecreeVerifier::load(&cluster.folder)?,
+        trust,
         for_traders: matches!(node, NodeId::Gateway(id) if cluster.is_for_traders(id)),
         throttles: Arc::new(Mutex::new(ThrottleLog::new(started_ms))),
     });
@@ -154,6 +157,8 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
         }
         if reports.is_empty() {
             status.add("log_dropped_lines_total", &[], LogQueue::dropped() as f64);
+            status.add("authorities_digest", &[], admin.trust.authorities.into());
+            status.add("issuer_digest", &[], admin.trust.issuer.unwrap_or(0).into());
             status.add("wall_clock_seconds", &[], now().wall_ms as f64 / 1e3);
         }
         reports.push(Report {

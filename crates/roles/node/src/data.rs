@@ -13,10 +13,14 @@ use tidewater_types::epoch::Lineage;
 use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, NodeId, release};
 
+use crate::stop::Stop;
+
 const OWNER_PREFIX: &str = "owner-";
 const EPOCH_PREFIX: &str = "epoch-";
 /// It counts as content, so it goes with the data that a restore discards.
 const RULES_PREFIX: &str = "needs-rules-";
+/// It is no content, so no backup copies it and no epoch sets it aside.
+const ARCHIVE_MARK: &str = ".archive";
 pub(crate) const DISCARDED_PREFIX: &str = "discarded-epoch-";
 /// Files gather here on their way to a `discarded-epoch-` folder, so that a crash splits nothing.
 const DISCARDING: &str = "discarding";
@@ -127,6 +131,23 @@ impl Data {
         };
         discard().with_context(|| format!("cannot set aside the data in {}", self.path.display()))
     }
+}
+
+/// Marks the folder of an archive. Fails if a follower that is none has that mark, since it would delete old blocks.
+pub(crate) fn keep_archive(folder: &Path, is_archive: bool) -> Result<()> {
+    let mark = folder.join(ARCHIVE_MARK);
+    if is_archive {
+        let marked = File::create(&mark).and_then(|_| File::open(folder)?.sync_all());
+        return marked.with_context(|| format!("cannot mark {}", folder.display()));
+    }
+    if mark.try_exists().with_context(|| format!("cannot read {}", folder.display()))? {
+        bail!(Stop::ForGood(format!(
+            "this follower was an archive, and may have the only copy of old blocks, which it would now delete. Put \
+             `archive = true` back in the host list. If the blocks may go, delete {}",
+            mark.display()
+        )));
+    }
+    Ok(())
 }
 
 /// What the marks in `folder` say of its data. A folder with no mark is of epoch 0.

@@ -81,6 +81,8 @@ pub(crate) struct Driver {
     pub hint: Option<String>,
     /// So may how the replicas' nodes have last greeted it. Either side may have entered another epoch since.
     greeted: BTreeMap<NodeId, Lineage>,
+    /// Adds to the machine's status what only its process knows.
+    pub describe: Box<dyn Fn(&mut Status) + Send>,
     /// As the cluster file now says.
     pub wanted_shards: u8,
     /// For a primary's loop to answer.
@@ -138,6 +140,7 @@ impl Driver {
                 epochs,
                 hint: None,
                 greeted: BTreeMap::new(),
+                describe: Box::new(|_| {}),
                 wanted_shards: cluster.wanted_shards(),
                 finalizing: Vec::new(),
                 requests,
@@ -253,6 +256,7 @@ impl Driver {
         } else {
             (self.hint, self.greeted) = Default::default();
         }
+        (self.describe)(&mut status);
         let (rules, protocol) = (release::newest_rules().to_string(), Versions::spoken().to_string());
         status.add(
             "build",

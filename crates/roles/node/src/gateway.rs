@@ -44,6 +44,8 @@ pub(crate) fn run(
     let names = config.names.iter().map(String::as_str).chain([config.http.host()]).chain(local);
     let own_hashes = [certificate].into_iter().chain(names.map(CertificateHash::of_host)).collect();
     let (public, tls, _watch) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes)?;
+    let described = public.clone();
+    driver.describe = Box::new(move |status| described.describe(status));
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
     gateway.use_relays(&cluster.feed_sources(NodeId::Gateway(id)), &cluster.layout());

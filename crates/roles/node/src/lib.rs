@@ -109,6 +109,8 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
     };
     check_membership(cluster, node).map_err(Stop::for_good)?;
     ensure!(!options.force_start || matches!(node, NodeId::Primary(_)), "only a primary can force a start");
+    // Read before any link is set up, so that it is never newer than what they trust.
+    let trust = tls::Trust::of_node(&cluster.folder, node)?;
     raise_open_file_limit()?;
     tidewater_net::take_short_turns();
     let epochs = Epochs::claim(cluster, &nodes)?;
@@ -130,7 +132,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(admin::open(cluster, node, remotes)?);
+    tasks.spawn(admin::open(cluster, node, remotes, trust)?);
     let wakes = drivers.iter().map(|driver| driver.net.waker()).collect();
     tasks.spawn(shutdown.on_sigterm(Timers::of(&cluster.layout()), wakes)?);
     for (node, driver) in nodes.into_iter().zip(drivers) {

@@ -23,7 +23,7 @@ use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
 use crate::shutdown::Shutdown;
 use crate::stop::Stop;
-use crate::{Options, epochs, gateway, incarnation, roll_call};
+use crate::{Options, data, epochs, gateway, incarnation, roll_call};
 
 const MOST_ARCHIVES_DIALLED: usize = 3;
 
@@ -100,6 +100,7 @@ pub(crate) fn run(
         }
         NodeId::Follower(id) => {
             let follower = cluster.follower(id);
+            data::keep_archive(&folder, follower.archive)?;
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };

@@ -168,8 +168,15 @@ fn self_signed(path: &Path) -> Result<(Issuer<'static, KeyPair>, Certificate), E
     Ok((Issuer::new(params, key), certificate))
 }
 
+pub(super) fn own_certificate(key: &Path) -> Result<CertificateDer<'static>, Error> {
+    self_signed(key).map(|(_, own)| own.into())
+}
+
+pub(super) fn public_key(certificate: &CertificateDer<'_>) -> Option<Vec<u8>> {
+    ParsedCertificate::try_from(certificate).ok().map(|it| it.subject_public_key_info().to_vec())
+}
+
 fn have_one_key(one: &CertificateDer<'_>, other: &CertificateDer<'_>) -> bool {
-    let public_key = |der| ParsedCertificate::try_from(der).ok().map(|it| it.subject_public_key_info());
     public_key(one) == public_key(other)
 }
 

@@ -16,6 +16,7 @@ use rustls::sign::CertifiedKey;
 use tidewater_config::{Folder, tls};
 use tidewater_net::{Reading, Watch};
 use tidewater_types::client::CertificateHash;
+use tidewater_types::machine::Status;
 use tidewater_types::{GatewayId, NodeId};
 
 #[derive(Debug)]
@@ -36,6 +37,10 @@ struct State {
     current: Option<Arc<CertifiedKey>>,
     /// A client may log in on a connection that it opened before the renewal.
     previous: Option<Arc<CertifiedKey>>,
+    /// When `current` expires, in Unix seconds.
+    expiry_s: Option<i64>,
+    /// Why the files cannot be used.
+    failure: Option<String>,
 }
 
 impl PublicCertificate {
@@ -87,25 +92,50 @@ impl PublicCertificate {
         let is_removed = files.iter().all(|it| it.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound));
         match (!is_removed).then(|| self.parse(files)).transpose() {
             Ok(loaded) => {
-                let mut state = self.state();
+                let ((loaded, expiry_s), mut state) = (loaded.unzip(), self.state());
+                (state.expiry_s, state.failure) = (expiry_s, None);
                 if loaded.as_ref().map(|it| &it.cert) != state.current.as_ref().map(|it| &it.cert) {
                     state.previous = state.current.take().or(state.previous.take());
                     state.current = loaded.map(Arc::new);
                     self.is_renewed.store(true, Ordering::Release);
                 }
             }
-            Err(error) => tracing::warn!("keeping the certificates that were read before: {error:#}"),
+            Err(error) => {
+                tracing::warn!("cannot use the files of the public certificate: {error:#}");
+                self.state().failure = Some(format!("{error:#}"));
+            }
         }
     }
 
-    fn parse(&self, files: &[Reading; 2]) -> Result<CertifiedKey> {
+    /// A gateway that should show a public certificate and has none is not ready, so that a load balancer passes it by. One that
+    /// has expired is only reported: it would take all gateways out at once, also for clients that trust the venue's own.
+    pub(super) fn describe(&self, status: &mut Status) {
+        let state = self.state();
+        status.add("public_certificate_failing", &[], state.failure.is_some().into());
+        match (state.expiry_s, &state.failure) {
+            (Some(expiry_s), _) => status.add("public_certificate_expiry_seconds", &[], expiry_s as f64),
+            (None, Some(failure)) => {
+                status
+                    .waiting_for
+                    .get_or_insert_with(|| format!("a public certificate that it can use: {failure}"));
+            }
+            (None, None) => {}
+        }
+    }
+
+    /// Also returns its expiry.
+    fn parse(&self, files: &[Reading; 2]) -> Result<(CertifiedKey, i64)> {
         let ([chain, key], [chain_text, key_text]) = (&self.paths, files.clone());
         let certificates: Result<_, _> = CertificateDer::pem_slice_iter(chain_text?.as_bytes()).collect();
         let certificates = certificates.with_context(|| format!("cannot read {}", chain.display()))?;
         let secret = PrivateKeyDer::from_pem_slice(key_text?.as_bytes())
             .with_context(|| format!("cannot read {}", key.display()))?;
-        CertifiedKey::from_der(certificates, secret, &self.provider)
-            .with_context(|| format!("{} is not the key of {}", key.display(), chain.display()))
+        let certified = CertifiedKey::from_der(certificates, secret, &self.provider)
+            .with_context(|| format!("{} is not the key of {}", key.display(), chain.display()))?;
+        let (_, parsed) = x509_parser::parse_x509_certificate(certified.end_entity_cert()?)
+            .with_context(|| format!("cannot read {}", chain.display()))?;
+        let expiry_s = parsed.validity().not_after.timestamp();
+        Ok((certified, expiry_s))
     }
 }
 

@@ -35,6 +35,10 @@ archive_store_up             1 unless the last call to the object store failed
 archive_store_wait_seconds   For how long the copying that is under way has waited for the object store
 archive_stored_block         The number of the last block of the object store's spans
 archive_whole_from_block     The number of the block from which the archive has every one
+authorities_digest           A digest of the certificate authorities that this process trusts
+issuer_digest                A digest of the authority that issued this process's certificate
+public_certificate_expiry_seconds  The Unix time at which the gateway's public certificate expires
+public_certificate_failing   1 while the gateway cannot use the files of its public certificate
 authority_violations         Messages that a gateway had no right to send
 build                        1, with the node's version, the newest rules that it can run, and the protocols that its links speak
 cached_batch_bytes           Batches held in memory until their commit is executed
