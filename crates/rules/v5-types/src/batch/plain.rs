@@ -1,0 +1,183 @@
+//! The entries that nearly all traffic is made of, read without decoding them.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Routed;
+use crate::action::{Fingerprint, SelfTrade};
+use crate::attempt::Attempt;
+use crate::stamp::Stamp;
+use crate::{
+    AccountId, Action, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size, TimeInForce,
+};
+
+/// The gateway, the stamp, the sender and the key.
+const HEAD_BYTES: usize = 24;
+const ORDER_BYTES: usize = 18;
+const PLACE_BYTES: usize = 1 + ORDER_BYTES;
+const CANCEL_BYTES: usize = 1 + size_of::<Key>();
+const REPLACE_BYTES: usize = CANCEL_BYTES + ORDER_BYTES;
+
+/// In the order of their tags.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PlainKind {
+    #[default]
+    Place,
+    Cancel,
+    Replace,
+}
+
+impl PlainKind {
+    pub const ALL: [Self; 3] = [Self::Place, Self::Cancel, Self::Replace];
+
+    #[inline(always)]
+    fn action_bytes(self) -> usize {
+        (REPLACE_BYTES << 16 | CANCEL_BYTES << 8 | PLACE_BYTES) >> (8 * self as usize) & 0xff
+    }
+}
+
+/// A sound entry of one of those kinds, with no signatory. It holds the entry's first bytes and its last, which overlap.
+/// So it is copied with no branch on its kind, and read with no check of its length.
+#[derive(Clone, Copy)]
+pub struct Plain {
+    first: [u8; 32],
+    last: [u8; REPLACE_BYTES],
+    pub kind: PlainKind,
+}
+
+impl Default for Plain {
+    #[inline]
+    fn default() -> Self {
+        Self { first: [0; _], last: [0; _], kind: PlainKind::default() }
+    }
+}
+
+impl Plain {
+    /// Becomes the first entry of `body` and takes that off, if it is plain.
+    #[inline(always)]
+    pub fn read(&mut self, body: &mut &[u8]) -> bool {
+        self.try_read(body).is_some()
+    }
+
+    #[inline(always)]
+    fn try_read(&mut self, body: &mut &[u8]) -> Option<()> {
+        let action_at =
+            HEAD_BYTES + if Attempt::begins_with(*body.get(HEAD_BYTES)?) { Attempt::BYTES } else { 0 };
+        let kind = match *body.get(action_at)? {
+            0 => PlainKind::Place,
+            1 => PlainKind::Cancel,
+            2 => PlainKind::Replace,
+            _ => return None,
+        };
+        let (bytes, rest) = body.split_at_checked(action_at + kind.action_bytes())?;
+        // A byte gets its top bit if it is above the last tag of its field.
+        let flags = u32::from_le_bytes(field(bytes.last_chunk::<ORDER_BYTES>()?, 6))
+            * u32::from(kind != PlainKind::Cancel);
+        let margins = u32::from_le_bytes([1, 4, 1, 2].map(|last| 0x7f - last));
+        if (flags | flags.wrapping_add(margins)) & 0x8080_8080 != 0 {
+            return None;
+        }
+        self.first = *bytes.first_chunk()?;
+        self.last = *bytes.last_chunk()?;
+        (self.kind, *body) = (kind, rest);
+        Some(())
+    }
+
+    #[inline(always)]
+    pub fn gateway(&self) -> GatewayId {
+        GatewayId(u16::from_le_bytes(field(&self.first, 0)))
+    }
+
+    #[inline(always)]
+    pub fn stamp(&self) -> Stamp {
+        Stamp(u16::from_le_bytes(field(&self.first, 2)))
+    }
+
+    #[inline(always)]
+    pub fn sender(&self) -> SenderId {
+        SenderId(u32::from_le_bytes(field(&self.first, 4)))
+    }
+
+    #[inline(always)]
+    pub fn key(&self) -> Key {
+        Key(field(&self.first, 8))
+    }
+
+    #[inline(always)]
+    pub fn attempt(&self) -> Option<Attempt> {
+        let bytes: [u8; _] = field(&self.first, HEAD_BYTES);
+        Attempt::begins_with(bytes[0]).then_some(Attempt::from_bytes(bytes))
+    }
+
+    /// The order that it cancels or replaces. That of a `Place` means nothing.
+    #[inline(always)]
+    pub fn named(&self) -> Key {
+        Key(field(&self.last, 1 + ORDER_BYTES * usize::from(self.kind == PlainKind::Cancel)))
+    }
+
+    /// That of a `Cancel` means nothing.
+    #[inline(always)]
+    pub fn order(&self) -> Order {
+        let [side, time_in_force, reduce_only, self_trade] = self.term(6);
+        Order {
+            account: AccountId(u32::from_le_bytes(self.term(0))),
+            market: MarketId(u16::from_le_bytes(self.term(4))),
+            side: if side == 0 { Side::Buy } else { Side::Sell },
+            time_in_force: match time_in_force.min(4) {
+                0 => TimeInForce::GoodTillCancelled,
+                1 => TimeInForce::PostOnly,
+                2 => TimeInForce::ImmediateOrCancel,
+                3 => TimeInForce::FillOrKill,
+                _ => TimeInForce::Market,
+            },
+            reduce_only: reduce_only != 0,
+            self_trade: match self_trade.min(2) {
+                0 => SelfTrade::CancelResting,
+                1 => SelfTrade::CancelIncoming,
+                _ => SelfTrade::CancelBoth,
+            },
+            price: Price(u32::from_le_bytes(self.term(10))),
+            size: Size(u32::from_le_bytes(self.term(14))),
+        }
+    }
+
+    /// `kind` must be its own. A caller that knows it when it is compiled spares a branch.
+    #[inline(always)]
+    pub fn decode(&self, kind: PlainKind) -> Routed {
+        debug_assert_eq!(kind, self.kind);
+        let action = match kind {
+            PlainKind::Place => Action::Place(self.order()),
+            PlainKind::Cancel => Action::Cancel { order: self.named() },
+            PlainKind::Replace => Action::Replace { old: self.named(), order: self.order() },
+        };
+        Routed {
+            gateway: self.gateway(),
+            stamp: self.stamp(),
+            attempt: self.attempt(),
+            entry: Entry { sender: self.sender(), key: self.key(), action },
+            signatory: None,
+        }
+    }
+
+    /// Of its action. `kind` is as for [`decode`](Self::decode).
+    #[inline(always)]
+    pub fn fingerprint(&self, kind: PlainKind) -> Fingerprint {
+        Fingerprint(xxh3_64(self.action(kind)) as u32)
+    }
+
+    /// Its action's encoding. `kind` is as for [`decode`](Self::decode).
+    #[inline(always)]
+    pub(crate) fn action(&self, kind: PlainKind) -> &[u8] {
+        &self.last[REPLACE_BYTES - kind.action_bytes()..]
+    }
+
+    /// An order's terms end its entry.
+    #[inline(always)]
+    fn term<const N: usize>(&self, at: usize) -> [u8; N] {
+        field(&self.last, REPLACE_BYTES - ORDER_BYTES + at)
+    }
+}
+
+#[inline(always)]
+fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the entry is whole")
+}

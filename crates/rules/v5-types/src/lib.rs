@@ -1,0 +1,41 @@
+//! What the engine of rules 4 and 5 decodes and encodes, as release 0.5.0 had it. **Never edit it.**
+
+pub mod action;
+pub mod admin;
+pub mod attempt;
+pub mod balance;
+pub mod batch;
+pub mod block;
+pub mod cache;
+pub mod clock;
+pub mod codec;
+pub mod detail;
+pub mod epoch;
+pub mod fees;
+pub mod fixes;
+pub mod ids;
+pub mod key;
+pub mod label;
+pub mod later;
+pub mod link;
+pub mod login;
+pub mod margin;
+pub mod operators;
+pub mod orders;
+pub mod outcome;
+pub mod peer;
+pub mod query;
+pub mod quick;
+pub mod retention;
+pub mod risk;
+pub mod seal;
+pub mod stamp;
+pub mod stops;
+pub mod units;
+pub mod venue;
+
+pub use action::{Action, Class, Entry, Order, Side, TimeInForce};
+pub use epoch::Epoch;
+pub use ids::*;
+pub use key::Key;
+pub use outcome::{Effect, Fate, Outcome, Refusal, Rejection};

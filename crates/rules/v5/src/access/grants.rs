@@ -1,0 +1,298 @@
+//! Which agent may trade which account.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::orders::Limits;
+use tidewater_types::query::GrantView;
+use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
+
+use super::versions::Versions;
+use crate::clock::{KEY_LEAD_MS, Timers};
+use crate::limits::{MAX_GRANTS_PER_OWNER, MAX_SUPERVISORS};
+use crate::store::{Bits, Keyed, Ordered, Row, Table, prefetch};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct GrantTerms {
+    /// In order. Empty means all.
+    pub markets: Vec<MarketId>,
+    pub expires: Option<UnixMillis>,
+    /// The holder of the account's owner, in whose turn it is ended.
+    pub grantor: HolderId,
+    pub limits: Option<Box<Limits>>,
+    /// The agent cannot trade, but may cancel any order on the account, and revoke its other agents.
+    pub supervises: bool,
+}
+
+impl GrantTerms {
+    pub fn covers(&self, market: MarketId) -> bool {
+        !self.supervises && (self.markets.is_empty() || self.markets.binary_search(&market).is_ok())
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub account: AccountId,
+    pub agent: SenderId,
+    /// The owner's greatest key among its grants to and revocations of this agent.
+    pub latest: Key,
+    /// `None` once revoked or expired. The row then stays until `latest`'s deadline, after which no
+    /// grant that it overtook can run.
+    pub terms: Option<GrantTerms>,
+    #[borsh(skip)]
+    pub owner: SenderId,
+}
+
+impl Keyed for Grant {
+    type Id = (AccountId, SenderId);
+
+    fn id(&self) -> Self::Id {
+        (self.account, self.agent)
+    }
+}
+
+impl Row for Grant {}
+
+#[derive(Default)]
+pub struct Grants {
+    pub table: Table<Grant>,
+    /// Owners and agents whose row has been dropped, by the latest deadline that an order under it can have. Rules 4 have none.
+    pub former: Ordered<(UnixMillis, SenderId, SenderId)>,
+    expiries: Timers<(AccountId, SenderId)>,
+    /// Rows without terms, by the deadline of their latest key.
+    ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
+    in_force: BTreeSet<(AccountId, SenderId)>,
+    /// Those of supervisors, both ways round.
+    supervisors: BTreeSet<(AccountId, SenderId)>,
+    supervised: BTreeSet<(SenderId, AccountId)>,
+    /// How many are in force, by owner.
+    counts: BTreeMap<SenderId, u32>,
+    /// How many rows there are for each owner and agent, with the former ones.
+    agents: BTreeMap<(SenderId, SenderId), u32>,
+    /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
+    owners: Bits,
+    /// By account: one agent whose listed grant covers every market and has no limits, or the operator for none.
+    unrestricted: Vec<SenderId>,
+    pub versions: Versions,
+}
+
+impl Grants {
+    pub fn restore(read: &mut Self, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
+        let mut grants = Self::default();
+        read.former.derive();
+        read.former.iter().for_each(|&(until, owner, agent)| grants.keep_former(until, owner, agent));
+        read.table
+            .sorted()
+            .for_each(|grant| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
+        grants
+    }
+
+    /// That of a check of authority which is made now.
+    #[inline]
+    pub fn version(&self) -> u64 {
+        self.versions.newest()
+    }
+
+    /// Of the grant in force.
+    pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&GrantTerms> {
+        self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))
+    }
+
+    /// If so, the grant is in force, covers every market and has no limits. It reads no row.
+    #[inline(always)]
+    pub fn is_surely_unrestricted(&self, account: AccountId, agent: SenderId) -> bool {
+        self.unrestricted.get(account.0 as usize) == Some(&agent)
+            && agent != SenderId::OPERATOR
+            && !self.any_due()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_unrestricted(&self, account: AccountId) {
+        prefetch(self.unrestricted.as_ptr().wrapping_add(account.0 as usize));
+    }
+
+    /// Whether the grant has expired, and its orders wait for their turn to be removed.
+    #[inline]
+    pub fn is_overdue(&self, account: AccountId, agent: SenderId) -> bool {
+        self.expiries.any_due() && self.listed(account, agent).is_some_and(|terms| self.has_lapsed(terms))
+    }
+
+    #[inline]
+    pub fn any_due(&self) -> bool {
+        self.expiries.any_due()
+    }
+
+    /// Of a grant that has not been ended, though it may have lapsed.
+    pub fn expiry(&self, account: AccountId, agent: SenderId) -> Option<UnixMillis> {
+        self.listed(account, agent)?.expires
+    }
+
+    fn listed(&self, account: AccountId, agent: SenderId) -> Option<&GrantTerms> {
+        self.table.by_id((account, agent))?.terms.as_ref()
+    }
+
+    fn has_lapsed(&self, terms: &GrantTerms) -> bool {
+        terms.expires.is_some_and(|at| self.expiries.has_passed(at))
+    }
+
+    /// Those that have a grant on any of the owner's accounts, or have just lost one. In order.
+    #[inline]
+    pub fn agents(&self, owner: SenderId) -> impl Iterator<Item = SenderId> {
+        let rows = self.owners.contains(owner.0).then(|| self.agents.range((owner, SenderId(0))..));
+        rows.into_iter().flatten().map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
+    }
+
+    #[inline(always)]
+    pub fn prefetch_agents(&self, owner: SenderId) {
+        self.owners.prefetch(owner.0);
+    }
+
+    pub fn supervisors(&self, account: AccountId) -> impl Iterator<Item = SenderId> {
+        self.supervisors.range((account, SenderId(0))..=(account, SenderId(u32::MAX))).map(|it| it.1)
+    }
+
+    pub fn is_supervisor(&self, account: AccountId, sender: SenderId) -> bool {
+        self.supervisors.contains(&(account, sender))
+    }
+
+    #[inline]
+    pub fn supervises_any(&self, sender: SenderId) -> bool {
+        self.supervised.range((sender, AccountId(0))..).next().is_some_and(|it| it.0 == sender)
+    }
+
+    /// In order of agent.
+    pub fn views(&self, account: AccountId) -> impl Iterator<Item = GrantView> {
+        let agents = self.in_force.range((account, SenderId(0))..=(account, SenderId(u32::MAX)));
+        agents.filter_map(|&(account, agent)| self.view(account, agent))
+    }
+
+    pub fn view(&self, account: AccountId, agent: SenderId) -> Option<GrantView> {
+        let GrantTerms { markets, expires, .. } = self.terms(account, agent)?.clone();
+        Some(GrantView { agent, markets, expires })
+    }
+
+    pub fn grant(
+        &mut self,
+        owner: SenderId,
+        account: AccountId,
+        agent: SenderId,
+        key: Key,
+        terms: GrantTerms,
+    ) -> Result<(), Rejection> {
+        if self.table.by_id((account, agent)).is_some_and(|grant| key < grant.latest) {
+            return Err(Rejection::Superseded);
+        }
+        let is_full = self.counts.get(&owner).is_some_and(|&count| count >= MAX_GRANTS_PER_OWNER);
+        let others = || self.supervisors(account).filter(|&it| it != agent).count();
+        if is_full && self.listed(account, agent).is_none() || terms.supervises && others() >= MAX_SUPERVISORS
+        {
+            return Err(Rejection::OutOfRange);
+        }
+        self.take(account, agent);
+        self.put(Grant { account, agent, latest: key, terms: Some(terms), owner });
+        Ok(())
+    }
+
+    /// Ends the grant in force, whatever its key, and bars grants with smaller keys.
+    pub fn revoke(&mut self, owner: SenderId, account: AccountId, agent: SenderId, key: Key) {
+        let latest = self.take(account, agent).map_or(key, |grant| grant.latest.max(key));
+        self.put(Grant { account, agent, latest, terms: None, owner });
+    }
+
+    /// Takes the force out of every grant whose expiry is before `now`.
+    pub fn lapse(&mut self, now: UnixMillis) {
+        let before = self.expiries.advance(now);
+        match self.expiries.passed_since((before, (AccountId(0), SenderId(0)))) {
+            Some(lapsed) => lapsed.for_each(|(account, _)| self.versions.outdate(account)),
+            None => self.versions.outdate_all(),
+        }
+    }
+
+    /// Ends and returns the lapsed grant whose turn it is.
+    pub fn pop_expired(&mut self, turn: &mut HolderId) -> Option<(AccountId, SenderId)> {
+        let (_, (account, agent)) = self.expiries.next(turn)?;
+        self.expire(account, agent);
+        Some((account, agent))
+    }
+
+    /// Ends a grant that has lapsed.
+    pub fn expire(&mut self, account: AccountId, agent: SenderId) {
+        let owner = self.table.by_id((account, agent)).expect("it has a row").owner;
+        self.revoke(owner, account, agent, Key::default());
+    }
+
+    /// Drops the rows of ended grants that can no longer bar anything. Call only between blocks: a
+    /// queued grant runs even if its deadline passes before the seal.
+    pub fn forget(&mut self, now: UnixMillis, keeps_former: bool) {
+        while let Some((_, owner, agent)) = self.former.pop_first_if(|(until, ..)| *until < now) {
+            self.uncount(owner, agent);
+        }
+        while let Some(&(_, account, agent)) = self.ended.first().filter(|(at, ..)| *at < now) {
+            if let Some(grant) = self.take(account, agent).filter(|_| keeps_former) {
+                self.keep_former(now.saturating_add(KEY_LEAD_MS + KEY_LIFETIME_MS), grant.owner, agent);
+            }
+        }
+    }
+
+    fn keep_former(&mut self, until: UnixMillis, owner: SenderId, agent: SenderId) {
+        if self.former.insert((until, owner, agent)) {
+            self.count(owner, agent);
+        }
+    }
+
+    fn count(&mut self, owner: SenderId, agent: SenderId) {
+        *self.agents.entry((owner, agent)).or_default() += 1;
+        self.owners.insert(owner.0);
+    }
+
+    fn uncount(&mut self, owner: SenderId, agent: SenderId) {
+        match self.agents.entry((owner, agent)) {
+            Entry::Occupied(rows) if *rows.get() == 1 => _ = rows.remove(),
+            rows => _ = rows.and_modify(|rows| *rows -= 1),
+        }
+    }
+
+    fn put(&mut self, grant: Grant) {
+        let (account, agent) = grant.id();
+        if let Some(terms) = &grant.terms {
+            terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
+            self.in_force.insert((account, agent));
+            if terms.supervises {
+                self.supervisors.insert((account, agent));
+                self.supervised.insert((agent, account));
+            } else if terms.markets.is_empty() && terms.limits.is_none() {
+                self.unrestricted
+                    .resize(self.unrestricted.len().max(account.0 as usize + 1), SenderId::OPERATOR);
+                self.unrestricted[account.0 as usize] = agent;
+            }
+            *self.counts.entry(grant.owner).or_default() += 1;
+        } else {
+            self.ended.insert((grant.latest.deadline(), account, agent));
+        }
+        self.count(grant.owner, agent);
+        self.table.insert(grant);
+    }
+
+    fn take(&mut self, account: AccountId, agent: SenderId) -> Option<Grant> {
+        let grant = self.table.take((account, agent))?;
+        if let Some(terms) = &grant.terms {
+            if let Some(at) = terms.expires {
+                self.expiries.remove(terms.grantor, at, (account, agent));
+            }
+            self.in_force.remove(&(account, agent));
+            self.supervisors.remove(&(account, agent));
+            self.supervised.remove(&(agent, account));
+            if self.unrestricted.get(account.0 as usize) == Some(&agent) {
+                self.unrestricted[account.0 as usize] = SenderId::OPERATOR;
+            }
+            self.counts.entry(grant.owner).and_modify(|count| *count -= 1);
+            self.versions.outdate(account);
+        } else {
+            self.ended.remove(&(grant.latest.deadline(), account, agent));
+        }
+        self.uncount(grant.owner, agent);
+        Some(grant)
+    }
+}

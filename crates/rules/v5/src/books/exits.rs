@@ -1,0 +1,64 @@
+//! *Exits*: reduce-only stops that have fired and now rest. The sweeps that spare a stop while it waits spare these too.
+
+use tidewater_types::Key;
+use tidewater_types::block::Removal;
+
+use super::order::{Resting, order_id};
+use super::stakes::StakeId;
+use super::{Books, Trading};
+use crate::access::Access;
+use crate::store::Slot;
+
+impl Books {
+    pub(super) fn mark_exit(&mut self, order: &Resting) {
+        self.exits.insert((order.stake_id(), order.key));
+        self.mark_noted(order.name());
+    }
+
+    #[inline]
+    pub(super) fn is_exit(&self, order: &Resting) -> bool {
+        order.reduce_only && self.exits.contains(&(order.stake_id(), order.key))
+    }
+
+    /// Those that are not dead.
+    pub(super) fn exits_of(&self, stake @ (_, sender, _): StakeId) -> impl Iterator<Item = Slot> {
+        let keys = self.exits.range((stake, Key::default())..).take_while(move |it| it.0 == stake);
+        keys.map(move |it| self.orders.find(order_id(sender, it.1)).expect("an exit rests"))
+            .filter(|&slot| !self.is_dead(&self.orders[slot]))
+    }
+
+    /// For an order with a timer that is overdue: whether it will outlive that.
+    pub(super) fn outlives_timers(&self, access: &Access, order: &Resting) -> bool {
+        self.is_exit(order) && !access.is_grant_overdue(order.account, order.sender)
+    }
+
+    /// Why the order is as good as removed, if a timer that ends it is due.
+    #[inline]
+    pub(super) fn why_due(&self, access: &Access, order: &Resting) -> Option<Removal> {
+        match access.why_due(order.account, order.sender)? {
+            cause if cause.spares_exits() && self.is_exit(order) => {
+                access.grants().is_overdue(order.account, order.sender).then_some(Removal::GrantExpired)
+            }
+            cause => Some(cause),
+        }
+    }
+}
+
+impl Trading<'_> {
+    /// Keeps the exits out of their stakes while those are killed. They do not leave their places on the book.
+    pub(super) fn sparing(&mut self, exits: &[Slot], kill: impl FnOnce(&mut Self)) {
+        for &slot in exits {
+            let order = self.books.orders[slot];
+            self.books.stakes.remove(&order);
+            self.books.reduce_only.reduce(&order, order.remaining);
+        }
+        kill(self);
+        for &slot in exits {
+            let order = self.books.orders[slot];
+            let stake = self.open_stake(order.stake_id()).stake;
+            let location = self.books.orders.derived_mut(slot);
+            (location.stake, location.cell) = (stake, self.books.stakes.add(stake, &order, slot));
+            self.books.reduce_only.add(&order, slot);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Bounds the rows that outlast their orders: empty stakes, and blank positions.
+//!
+//! They are worth keeping, since the next order will most likely need them again. Past a generous number,
+//! each order that may add one first looks at a few others in turn, and drops those that are idle. A table
+//! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
+
+use super::Trading;
+use super::stakes::Stakes;
+use crate::accounts::Accounts;
+use crate::limits::sized;
+use crate::store::Cursor;
+
+/// Nothing is dropped from a table that is smaller than either of these.
+const KEPT_ROWS: usize = sized(1 << 19, 12);
+const KEPT_ROWS_PER_ACCOUNT: usize = sized(8, 0);
+const LOOKS: usize = sized(4, 2);
+/// The looks of this many orders are taken together, so that their cache misses overlap.
+const ORDERS_TOGETHER: usize = sized(16, 2);
+
+#[derive(Default)]
+pub struct EvictionCursors {
+    stakes: Cursor,
+    positions: Cursor,
+    /// Those whose looks have yet to be taken.
+    orders: usize,
+}
+
+impl EvictionCursors {
+    /// For so many more orders. The caller must hold no slot of an empty stake or a blank position.
+    pub(super) fn drop_idle(&mut self, orders: usize, stakes: &mut Stakes, accounts: &mut Accounts) {
+        self.orders += orders;
+        if self.orders < ORDERS_TOGETHER {
+            return;
+        }
+        let (looks, kept) =
+            (LOOKS * std::mem::take(&mut self.orders), KEPT_ROWS.max(KEPT_ROWS_PER_ACCOUNT * accounts.len()));
+        if stakes.slab.len() >= kept {
+            stakes.drop_idle(stakes.slab.next_slots(&mut self.stakes, looks));
+        }
+        if accounts.positions().len() >= kept {
+            accounts.drop_idle(accounts.positions().next_slots(&mut self.positions, looks));
+        }
+    }
+}
+
+impl Trading<'_> {
+    pub(super) fn drop_idle_rows(&mut self) {
+        self.books.eviction.drop_idle(1, &mut self.books.stakes, self.accounts);
+    }
+}

@@ -1,0 +1,228 @@
+//! Matching by price, then time. A match is planned first and carried out afterwards, so that a
+//! fill-or-kill order that falls short has changed nothing.
+
+use std::mem;
+
+use foldhash::HashMap;
+use tidewater_types::action::SelfTrade;
+use tidewater_types::balance::FillKind;
+use tidewater_types::block::{Fill, OrderRef, Party, Removal};
+use tidewater_types::fees::FeeRates;
+use tidewater_types::fixes::MoneyFix;
+use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
+
+use super::Trading;
+use super::order::Resting;
+use crate::accounts::{Ledger, Maker};
+use crate::scope::Scope;
+use crate::store::{Keyed, Slot};
+
+pub struct Taker {
+    pub account: AccountId,
+    pub position: Slot,
+    /// `None` for a liquidation, which pays no trading fee.
+    pub order: Option<OrderRef>,
+    pub market: MarketId,
+    pub side: Side,
+    pub limit: Price,
+    pub lots: u64,
+    pub self_trade: SelfTrade,
+    /// The orders of those who hold this side are not filled. All but their exits are removed.
+    pub staying: Option<Side>,
+}
+
+/// How far a plan gets.
+#[derive(Default)]
+pub struct Reach {
+    pub lots: u64,
+    pub orders_met: usize,
+    /// Those of them that a timer has ended. They are nobody's cost.
+    pub orders_overdue: usize,
+    /// It ended before the book did, so the taker's rest would cross the book.
+    pub stopped: bool,
+    /// It stopped because no more orders were paid for.
+    pub is_cut: bool,
+}
+
+enum Step {
+    Fill(Slot, Size),
+    Remove(Slot, Removal),
+}
+
+/// Kept between orders for its allocations only.
+#[derive(Default)]
+pub struct Plan {
+    steps: Vec<Step>,
+    pub makers: HashMap<AccountId, Maker>,
+}
+
+impl Trading<'_> {
+    /// Works out what `taker` would do to at most `most` resting orders, and passes those that have ended. Of those
+    /// that cost something it meets at most `paid_for`.
+    pub fn plan(&mut self, taker: &Taker, most: usize, paid_for: usize) -> Reach {
+        let mut plan = mem::take(&mut self.books.plan);
+        let Plan { steps, makers } = &mut plan;
+        steps.clear();
+        makers.clear();
+        self.accounts.prefetch_account(taker.account);
+        let (mut reach, mut ended) = (Reach::default(), Vec::new());
+        let (book, mut price) = ((taker.market, taker.side.opposite()), None);
+        let barred = self.barred_owner(taker);
+        'levels: while let Some((next, level)) =
+            self.books.levels.next_level(&mut self.books.orders, book, price, taker.limit)
+        {
+            price = Some(next);
+            for slot in self.books.levels.in_turn(&self.books.orders, level, self.any_passable()) {
+                if self.is_passable(&self.books.orders[slot]) {
+                    ended.push(slot);
+                    continue;
+                }
+                if reach.orders_met == most {
+                    reach.stopped = true;
+                    break 'levels;
+                }
+                let order = &self.books.orders[slot];
+                let overdue = self.books.why_due(self.access, order).or_else(|| {
+                    (order.is_noted() && self.books.expiries.has_passed(order.name(), self.now))
+                        .then_some(Removal::EXPIRED)
+                });
+                if overdue.is_none() && reach.orders_met - reach.orders_overdue == paid_for {
+                    (reach.stopped, reach.is_cut) = (true, true);
+                    break 'levels;
+                }
+                reach.orders_met += 1;
+                self.accounts.prefetch_account(order.account);
+                self.books.orders.prefetch_index(self.books.orders.hash(order.id()));
+                self.books.prefetch_removal(self.accounts, order, 0);
+                if let Some(cause) = overdue {
+                    reach.orders_overdue += 1;
+                    steps.push(Step::Remove(slot, cause));
+                } else if self.is_self_trade(taker, barred, order) {
+                    if taker.self_trade != SelfTrade::CancelIncoming {
+                        steps.push(Step::Remove(slot, Removal::SelfTrade));
+                    }
+                    reach.stopped = taker.self_trade != SelfTrade::CancelResting;
+                } else if taker
+                    .staying
+                    .is_some_and(|it| self.accounts.positions()[order.position()].side() == Some(it))
+                {
+                    // A stop that has fired still protects what deleveraging leaves.
+                    if !self.books.is_exit(order) {
+                        steps.push(Step::Remove(slot, Removal::Margin));
+                    }
+                } else {
+                    let maker = makers
+                        .entry(order.account)
+                        .or_insert_with(|| Maker::new(self.accounts, self.markets, order.position()));
+                    match maker.fill(
+                        (self.accounts, self.markets),
+                        self.fee_rates(taker, order.account).maker_fee_ppm,
+                        &order.offer(),
+                        taker.lots - reach.lots,
+                    ) {
+                        Err(cause) => steps.push(Step::Remove(slot, cause)),
+                        Ok(size) => {
+                            reach.lots += u64::from(size.0);
+                            steps.push(Step::Fill(slot, size));
+                            if order.reduce_only && maker.lots == 0 && size < order.remaining {
+                                steps.push(Step::Remove(slot, Removal::ReduceOnly));
+                            }
+                        }
+                    }
+                }
+                if reach.stopped || reach.lots == taker.lots {
+                    break 'levels;
+                }
+            }
+        }
+        self.books.plan = plan;
+        if !ended.is_empty() {
+            self.pass(ended);
+        }
+        reach
+    }
+
+    /// Carries out the plan just made for `taker`.
+    pub fn carry_out(&mut self, taker: &Taker) {
+        let mut steps = mem::take(&mut self.books.plan.steps);
+        *self.block.traded() = Default::default();
+        for step in steps.drain(..) {
+            match step {
+                Step::Remove(slot, cause) => _ = self.remove(self.books.orders[slot].id(), cause),
+                Step::Fill(slot, size) => self.fill(taker, slot, size),
+            }
+        }
+        self.books.plan.steps = steps;
+    }
+
+    /// Books a fill between two positions. `kind` is the taker's, and so is the fee that it returns.
+    #[inline]
+    pub fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot, kind: FillKind) -> Money {
+        let fee = Ledger { accounts: self.accounts, markets: self.markets, block: self.block }
+            .settle(fill, maker, taker, kind);
+        self.books.reduce_only.note_trade(fill.maker.account, fill.market, fill.taker_side.opposite());
+        self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
+        if self.books.stops.any() {
+            self.books.stops.note_fill(fill.maker, fill.market, fill.taker_side.opposite(), fill.size);
+            self.books.stops.note_fill(fill.taker, fill.market, fill.taker_side, fill.size);
+        }
+        fee
+    }
+
+    /// Call when an incoming order, or the liquidation of a position, has done all its trades.
+    pub fn follow_trades(&mut self) {
+        self.follow_fills();
+        for sender in self.access.take_tripped() {
+            self.sweep_all(Scope::of_sender(sender), Removal::Protection);
+        }
+        self.trim_reduce_only();
+    }
+
+    /// A liquidation has no fees, and no rebate is more than its taker pays.
+    #[inline]
+    fn fee_rates(&self, taker: &Taker, maker: AccountId) -> FeeRates {
+        if taker.order.is_none() && self.block.has(MoneyFix::LiquidationIsFree) {
+            return FeeRates { maker_fee_ppm: 0, taker_fee_ppm: 0 };
+        }
+        let of = |account| {
+            FeeRates::in_market(&self.markets[taker.market].spec, self.access.fees_of(self.accounts, account))
+        };
+        let taker_fee_ppm = taker.order.map_or(0, |_| of(taker.account).taker_fee_ppm);
+        FeeRates { maker_fee_ppm: of(maker).maker_fee_ppm.max(-taker_fee_ppm), taker_fee_ppm }
+    }
+
+    fn fill(&mut self, taker: &Taker, slot: Slot, size: Size) {
+        let order = self.books.orders[slot];
+        let ends_early = order.reduce_only
+            && size == order.remaining
+            && self.books.notes.by_id(order.name()).is_some_and(|note| note.is_cut);
+        if self.books.labels.any() {
+            for name in taker.order.into_iter().chain([order.name()]) {
+                self.books.labels.of(name).inspect(|&label| self.access.hold_label(name, label, self.now));
+            }
+        }
+        self.reduce(slot, size);
+        let market = &self.markets[taker.market];
+        self.access.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);
+        let (rates, kind) = (
+            self.fee_rates(taker, order.account),
+            taker.order.map_or(FillKind::Liquidation, |_| FillKind::Trade),
+        );
+        let [maker_fee, taker_fee] = [rates.maker_fee_ppm, rates.taker_fee_ppm]
+            .map(|ppm| Money(market.fee(order.price, size.0.into(), ppm)));
+        let fill = Fill {
+            market: taker.market,
+            price: order.price,
+            size,
+            taker_side: taker.side,
+            maker: Party { account: order.account, order: Some(order.name()), fee: maker_fee },
+            taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
+        };
+        let paid = self.settle(fill, order.position(), taker.position, kind);
+        self.block.traded().add(taker.market, order.price, size, paid);
+        // A client that does not follow `Reduced` records would take the order to rest on.
+        if ends_early {
+            Resting { remaining: Size(0), ..order }.record_removal(self.block, Removal::ReduceOnly);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The order books: every resting order, by price and by who placed it, and how orders join, trade and leave.
+//!
+//! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
+
+mod ahead;
+mod authority;
+mod exits;
+mod expiry;
+mod far_limits;
+mod idle;
+mod labels;
+mod levels;
+mod makers;
+mod matching;
+mod notes;
+mod open_interest;
+mod order;
+mod orders;
+mod overdue;
+mod place;
+mod prefetch;
+mod queue;
+mod quotes;
+mod reduce_only;
+mod restore;
+mod scope_index;
+mod self_trade;
+mod stakes;
+mod stops;
+mod succession;
+mod sweeps;
+mod ticks;
+mod views;
+
+use foldhash::HashSet;
+use tidewater_types::seal::Seal;
+use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
+
+use self::ahead::Unplaced;
+use self::idle::EvictionCursors;
+use self::labels::Labels;
+use self::levels::{Level, Levels};
+pub use self::makers::Makers;
+use self::matching::Plan;
+pub use self::matching::Taker;
+use self::notes::Note;
+use self::order::OrderId;
+pub use self::order::{Location, Resting, order_id};
+pub use self::prefetch::{Guesses, Loader, Notes, Placing};
+use self::quotes::Quotes;
+use self::reduce_only::ReduceOnlyOrders;
+use self::stakes::{StakeId, Stakes};
+use self::stops::Stops;
+pub use self::stops::{Stage, Waiting};
+pub use self::succession::Legacy;
+use self::sweeps::Sweeps;
+pub use self::ticks::{Priority, Ticks};
+use crate::access::Access;
+use crate::accounts::Accounts;
+use crate::block::OpenBlock;
+use crate::controls::Controls;
+use crate::fences::Fences;
+use crate::limits::{EXPIRED_PER_BLOCK, SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
+use crate::markets::Markets;
+use crate::scope::Scope;
+use crate::store::{Ordered, Sighting, Table};
+
+#[derive(Default)]
+pub struct Books {
+    // State, by sender.
+    orders: Table<Resting>,
+    notes: Table<Note>,
+    labels: Labels,
+    stops: Stops,
+    /// Rules 4 have none.
+    exits: Ordered<(StakeId, Key)>,
+    expiries: expiry::Expiries,
+    self_trades: Table<self_trade::OwnersChoice>,
+
+    // State, of the whole venue.
+    ticks: Ticks,
+    sweeps: Sweeps,
+
+    // Derived, by sender and account.
+    stakes: Stakes,
+    quotes: Quotes,
+    reduce_only: ReduceOnlyOrders,
+
+    // Derived, by market.
+    levels: Levels,
+
+    // Scratch, which decides nothing.
+    plan: Plan,
+    eviction: EvictionCursors,
+    /// Every overdue timer with an order in these has been fired.
+    searched_for_overdue: HashSet<Scope>,
+    unplaced: Unplaced,
+    pace: Pace,
+}
+
+/// The books, with all that changes when an order joins, trades or leaves.
+pub struct Trading<'a> {
+    pub now: UnixMillis,
+    pub controls: &'a Controls,
+    pub markets: &'a Markets,
+    pub accounts: &'a mut Accounts,
+    pub access: &'a mut Access,
+    pub fences: &'a mut Fences,
+    pub books: &'a mut Books,
+    pub block: &'a mut OpenBlock,
+}
+
+/// How much is removed at once. A test lifts these limits, to show that no outcome depends on them.
+struct Pace {
+    small_sweep: u32,
+    timer_steps: usize,
+    expired: usize,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { small_sweep: SMALL_SWEEP, timer_steps: TIMER_STEPS_PER_BLOCK, expired: EXPIRED_PER_BLOCK }
+    }
+}
+
+impl Books {
+    pub fn add_market(&mut self) {
+        self.levels.add_market();
+    }
+
+    /// Call after adding a sender or an account.
+    pub fn fit(&mut self, access: &Access, accounts: &Accounts) {
+        self.stakes.grow(access.senders().len(), accounts.len());
+    }
+
+    /// Call whenever the clock has moved, either way.
+    #[inline]
+    pub fn advance(&mut self, now: UnixMillis) {
+        self.ticks.follow(now);
+    }
+
+    /// With the dead.
+    pub fn len(&self) -> usize {
+        self.orders.len()
+    }
+
+    pub fn stakes(&self) -> usize {
+        self.stakes.slab.len()
+    }
+
+    /// It may have [ended](Self::is_ended).
+    #[inline]
+    pub fn order(&self, id: OrderId) -> Option<&Resting> {
+        self.orders.by_id(id)
+    }
+
+    /// The order with this id, unless it is dead. `guess` may be wrong, but for its hash.
+    #[inline(always)]
+    pub fn locate(&self, id: OrderId, guess: Sighting) -> Option<(Sighting, &Resting)> {
+        self.orders.locate(id, guess).filter(|(_, order)| !self.is_dead(order))
+    }
+
+    /// The guess for an id that has not been looked for yet.
+    #[inline(always)]
+    pub fn sight(&self, id: OrderId) -> Sighting {
+        self.orders.sight(id)
+    }
+
+    /// From the best price outwards.
+    pub fn levels(&self, market: MarketId, side: Side) -> impl Iterator<Item = (Price, &Level)> {
+        self.levels.levels(market, side)
+    }
+
+    #[inline(always)]
+    pub fn labels(&self) -> &Labels {
+        &self.labels
+    }
+
+    #[inline(always)]
+    pub fn ticks(&mut self) -> &mut Ticks {
+        &mut self.ticks
+    }
+}
+
+impl Trading<'_> {
+    /// For a rare call from code that is inlined. The view is then written to memory only on the way to that call.
+    #[inline(always)]
+    fn aside(&mut self) -> Trading<'_> {
+        let Self { now, controls, markets, accounts, access, fences, books, block } = self;
+        Trading { now: *now, controls, markets, accounts, access, fences, books, block }
+    }
+
+    /// Clears a slice of the dead, and records the levels that the block has changed.
+    pub fn end_block(&mut self, seal: &Seal) {
+        self.clear_slice();
+        self.books.levels.take_changes().for_each(|level| self.block.record(&level));
+        self.books.ticks.seal(seal, self.now);
+        assert!(!self.books.levels.any_crossed(), "no book is crossed");
+    }
+}

@@ -1,0 +1,162 @@
+//! The only ways onto and off the books, which keep the levels, the stakes and the margins in step.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::block::Removal;
+use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, Size};
+
+use super::order::{Location, OrderId, Resting, name_of_id};
+use super::stakes::StakeId;
+use super::{Books, Trading};
+use crate::access::GrantTerms;
+use crate::scope::Scope;
+use crate::store::{Keyed, NONE, Sighting, Slot};
+
+impl Trading<'_> {
+    /// Where an order goes that has these names, which must all exist. An empty stake may have lost its position.
+    pub(super) fn open_stake(&mut self, id @ (account, _, market): StakeId) -> Location {
+        let (stake, position) = (self.books.stakes.find_or_open(id), self.accounts.position(account, market));
+        self.books.stakes.slab[stake].position = position;
+        Location::new(stake, position)
+    }
+
+    /// `level` is a guess.
+    #[inline]
+    pub(super) fn rest(&mut self, mut order: Resting, level: Slot) -> Slot {
+        let slot = self.books.orders.next_slot();
+        self.expose(&order, order.remaining.0.into());
+        order.location.cell = self.books.stakes.add(order.stake(), &order, slot);
+        order.location.enqueue(self.books.levels.add(&order, slot, level));
+        self.books.orders.insert(order);
+        if order.reduce_only {
+            self.books.reduce_only.add(&order, slot);
+        }
+        if order.is_quote() {
+            self.books.quotes.add(order.stake_id(), slot);
+        }
+        slot
+    }
+
+    /// Takes a live order that was just located off the books.
+    #[inline(always)]
+    pub fn unrest(&mut self, found: Sighting) -> Resting {
+        let order = self.books.orders.remove_found(found);
+        self.books.levels.remove(&order);
+        if self.books.stakes.remove(&order) {
+            self.books.stakes.tighten(&mut self.books.orders, order.stake());
+        }
+        self.expose(&order, -i64::from(order.remaining.0));
+        self.books.drop_notes(&order);
+        if order.reduce_only {
+            self.books.reduce_only.reduce(&{ order }, order.remaining);
+        }
+        if order.is_quote() {
+            self.books.quotes.remove(order.stake_id(), found.slot);
+        }
+        order
+    }
+
+    /// Takes the order with this id off the books, or ends the stop. `None` if it was not there, or dead.
+    #[inline(always)]
+    pub fn take_alive(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
+        let Some((found, order)) = self.books.orders.locate(id, sighting) else {
+            return if self.books.stops.any() { self.books.take_stop(name_of_id(id)) } else { None };
+        };
+        if self.books.is_dead(order) {
+            self.aside().bury(found);
+            return None;
+        }
+        Some(self.unrest(found))
+    }
+
+    /// Takes a filled part off an order.
+    pub(super) fn reduce(&mut self, slot: Slot, by: Size) {
+        let order = self.books.orders[slot];
+        if by == order.remaining {
+            self.unrest(Sighting { slot, ..self.books.orders.sight(order.id()) });
+        } else {
+            self.shrink(slot, by);
+            self.books.annotate(&order, |note| note.add_fill(by));
+        }
+    }
+
+    /// Takes less than all off an order.
+    pub(super) fn shrink(&mut self, slot: Slot, by: Size) {
+        let order = self.books.orders[slot];
+        self.books.orders.update(slot, |order| order.remaining.0 -= by.0);
+        // One that has expired may have left the book.
+        if order.place().0 != NONE {
+            self.books.levels.reduce(&order, by);
+        }
+        self.books.stakes.shrink(&order, by);
+        self.expose(&order, -i64::from(by.0));
+        if order.reduce_only {
+            self.books.reduce_only.reduce(&order, by);
+        }
+    }
+
+    /// Takes the order with this id off the books and records why. False if it was not there, or dead.
+    #[inline]
+    pub fn remove(&mut self, id: OrderId, cause: Removal) -> bool {
+        let Some(order) = self.take_alive(id, self.books.orders.sight(id)) else { return false };
+        order.record_removal(self.block, cause);
+        true
+    }
+
+    /// Removes up to `most` of the orders of a market that is delisted, and returns how many.
+    pub fn clear_book(&mut self, market: MarketId, most: usize) -> usize {
+        let mut orders = Vec::new();
+        for (side, limit) in [(Side::Buy, Price(0)), (Side::Sell, Price(u32::MAX))] {
+            let mut price = None;
+            while orders.len() < most
+                && let Some((next, level)) =
+                    self.books.levels.next_level(&mut self.books.orders, (market, side), price, limit)
+            {
+                price = Some(next);
+                let slots =
+                    self.books.levels.in_turn(&self.books.orders, level, false).take(most - orders.len());
+                orders.extend(slots.map(|slot| self.books.orders[slot].id()));
+            }
+        }
+        orders.iter().for_each(|&order| _ = self.remove(order, Removal::Delisted));
+        orders.len() + self.clear_stops(market, most - orders.len())
+    }
+
+    /// The markets that `terms` leave out and in which the agent has orders.
+    pub fn left_out(
+        &mut self,
+        account: AccountId,
+        agent: SenderId,
+        terms: &GrantTerms,
+    ) -> BTreeSet<MarketId> {
+        if terms.markets.is_empty() && !terms.supervises {
+            return BTreeSet::new();
+        }
+        let stakes = self.books.stakes.in_scope(Scope::of_agent(account, agent)).into_iter();
+        let stops =
+            self.books.stops_in(Scope::of_agent(account, agent)).0.into_iter().map(|it| it.order.market);
+        stakes.map(|((.., market), _)| market).chain(stops).filter(|&market| !terms.covers(market)).collect()
+    }
+
+    #[inline(always)]
+    pub(super) fn expose(&mut self, order: &Resting, lots: i64) {
+        self.accounts.expose(self.markets, order.position(), order.side, lots);
+    }
+}
+
+impl Books {
+    /// And all else that is tied to it. [`OrderRows::plain`](super::OrderRows::plain) must know of each.
+    #[inline(always)]
+    pub(super) fn drop_notes(&mut self, order: &Resting) {
+        if order.is_noted() {
+            self.notes.take(order.name());
+            self.labels.forget(order.name());
+            self.stops.note_end(order.name());
+            self.stops.forget_firing(order.name());
+            self.expiries.forget(order.name());
+            if order.reduce_only {
+                self.exits.remove((order.stake_id(), order.key));
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Placing an order: its checks, in the order that they are made, and what is left to rest.
+
+use tidewater_types::block::OrderRef;
+use tidewater_types::fees::FeeRates;
+use tidewater_types::fixes::MoneyFix;
+use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
+
+use super::Trading;
+use super::matching::{Reach, Taker};
+use super::order::{Location, Resting};
+use super::prefetch::Guesses;
+use super::stakes::Stake;
+use super::ticks::Priority;
+use crate::accounts::{Checked, Shortfall, closable};
+use crate::incoming::{Incoming, may_rest};
+use crate::limits::{
+    FREE_STEPS, MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
+};
+use crate::markets::reaches;
+use crate::scope::Scope;
+use crate::store::Slot;
+
+impl Trading<'_> {
+    /// The stake must be right. `inherited` is how much of its size the orders that it amends have filled.
+    #[inline]
+    pub fn place(
+        &mut self,
+        &Incoming { name, terms: order, .. }: &Incoming,
+        Guesses { stake, level }: Guesses,
+        priority: Priority,
+        inherited: Size,
+    ) -> Result<Effect, Rejection> {
+        let OrderRef { sender, key } = name;
+        let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
+        if inherited.0 > 0 && inherited >= order.size {
+            return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
+        }
+        let position = self.books.stakes.slab[stake].position;
+        self.controls.check_open()?;
+        let asked = self.markets[market].check_price(order, self.now)?;
+        let price = self.affordable_limit(order, position, asked);
+        let size = loop {
+            match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
+                Err(rejection) if self.make_room(sender, account, rejection) => {}
+                result => break result?,
+            }
+        };
+        if self.any_passable() && self.crosses(order, price) {
+            self.pass_front((market, side.opposite()), price);
+        }
+
+        let taker = Taker {
+            account,
+            position,
+            order: Some(name),
+            market,
+            side,
+            limit: price,
+            lots: size.0.into(),
+            self_trade,
+            staying: None,
+        };
+        // An order whose limit was moved in must not be told that the book was thin, if more rests within its own.
+        let if_short = |trading: &mut Self| match price != asked && trading.is_held_back(order, &taker, asked)
+        {
+            true => trading.check_limits(sender, order, stake, asked, size).map(drop),
+            false => Ok(()),
+        };
+
+        let mut filled = 0;
+        let mut rests = may_rest(order);
+        if self.crosses(order, price) {
+            if time_in_force == TimeInForce::PostOnly {
+                return Err(Rejection::WouldTake);
+            }
+            if self.controls.is_reopening(self.now) {
+                return Err(Rejection::Reopening);
+            }
+            let reach = self.plan_take(order, &taker, if_short)?;
+            self.carry_out(&taker);
+            self.follow_trades();
+            filled = reach.lots as u32;
+            rests &= !reach.stopped;
+        } else if time_in_force == TimeInForce::FillOrKill {
+            return if_short(self).and(Err(Rejection::CannotFill));
+        } else {
+            if_short(self)?;
+        }
+
+        let mut rest = Resting {
+            key,
+            priority,
+            sender,
+            account,
+            price,
+            remaining: Size(if rests { size.0 - filled } else { 0 }),
+            market,
+            side,
+            reduce_only,
+            location: Location::new(stake, position),
+        };
+        // A large sweep since it got its priority has killed only what rested then. Its own trades may have set that off.
+        if self.books.sweeps.any() && self.books.sweeps.killer(&{ rest }).is_some() {
+            rest.location = self.aside().open_stake(rest.stake_id());
+            rest.priority = self.books.ticks.rejoin(priority);
+        }
+        if reduce_only && rest.remaining.0 > 0 {
+            rest.remaining = self.backed_part(&{ rest });
+            if rest.remaining.0 == 0 && filled == 0 {
+                return Err(Rejection::WouldNotReduce);
+            }
+        }
+        if rest.remaining.0 > 0 {
+            let slot = self.rest(rest, level);
+            if let filled @ 1.. = inherited.0 + filled {
+                self.books.annotate(&{ self.books.orders[slot] }, |note| note.add_fill(Size(filled)));
+            }
+            if reduce_only {
+                self.trim_reduce_only();
+            }
+        }
+        Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
+    }
+
+    /// Plans an order's trades as far as its holder's share pays for them, and counts their steps.
+    #[inline]
+    fn plan_take(
+        &mut self,
+        order: &Order,
+        taker: &Taker,
+        if_short: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+    ) -> Result<Reach, Rejection> {
+        let is_whole = order.time_in_force == TimeInForce::FillOrKill;
+        // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
+        let is_closing = order.reduce_only && !is_whole;
+        // But one that open interest rejects removes nothing, so a holder with no share left must not try again and again.
+        let is_probing = is_closing && self.block.meter.room == 0 && self.may_bar_closing(taker);
+        let paid_for = match () {
+            () if is_closing && !is_probing => usize::MAX,
+            // Once it is known to fill, it may overdraw for the trades.
+            () if is_whole => self.block.meter.orders_paid_for(STEPS_PER_ORDER_MET),
+            () => self.block.meter.orders_paid_for(2 * STEPS_PER_ORDER_MET),
+        };
+        let reach = self.plan(taker, MAX_MATCHES, paid_for);
+        let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
+        self.block.meter.steps += steps;
+        // A rejection removes no order, so nobody would pay for a closing order's long walk.
+        if reach.lots < taker.lots && !reach.stopped && !(is_closing && steps > FREE_STEPS) {
+            if_short(self)?;
+        }
+        if is_whole && reach.lots < taker.lots {
+            self.block.meter.is_cut = reach.is_cut;
+            return Err(if reach.is_cut { Rejection::Overloaded } else { Rejection::CannotFill });
+        }
+        if is_probing && reach.is_cut {
+            return Err(Rejection::OpenInterest);
+        }
+        self.check_open_interest(taker, reach.lots)?;
+        self.block.meter.steps += steps;
+        self.block.meter.is_cut = reach.is_cut;
+        if is_closing {
+            self.block.meter.waive();
+        }
+        Ok(reach)
+    }
+
+    #[inline(always)]
+    fn crosses(&self, order: &Order, price: Price) -> bool {
+        self.books
+            .levels
+            .best(order.market, order.side.opposite())
+            .is_some_and(|best| reaches(order.side, price, best))
+    }
+
+    #[inline]
+    fn checked(&self, order: &Order) -> Checked {
+        let pays_own =
+            order.time_in_force != TimeInForce::PostOnly && self.block.has(MoneyFix::MarginCountsOwnFee);
+        let own = pays_own.then(|| self.access.fees_of(self.accounts, order.account)).flatten();
+        Checked::new(*order, FeeRates::in_market(&self.markets[order.market].spec, own).taker_fee_ppm)
+    }
+
+    #[inline]
+    pub(super) fn affordable_limit(&mut self, order: &Order, position: Slot, asked: Price) -> Price {
+        let order = self.checked(order);
+        self.accounts.affordable_limit(self.markets, &order, position, asked)
+    }
+
+    /// Ends the overdue orders that may have made a check fail. False if there are none.
+    #[cold]
+    fn make_room(&mut self, sender: SenderId, account: AccountId, rejection: Rejection) -> bool {
+        self.release_overdue_in(Scope::of_account(account))
+            || rejection == Rejection::TooManyOrders && self.release_overdue_in(Scope::of_sender(sender))
+    }
+
+    /// The checks that overdue orders can make fail, and never pass.
+    #[inline]
+    pub(super) fn check_limits(
+        &mut self,
+        sender: SenderId,
+        order: &Order,
+        stake: Slot,
+        price: Price,
+        unfilled: Size,
+    ) -> Result<Size, Rejection> {
+        let Stake { position, is_limited, .. } = self.books.stakes.slab[stake];
+        let size = self.check_size(sender, order, position, unfilled)?;
+        if is_limited {
+            self.check_grant_limits(sender, order, position, price, size)?;
+        }
+        let order = self.checked(order);
+        let margin = self.accounts.check_margin(self.markets, &order, position, price, size);
+        margin.map(|()| size).map_err(|shortfall| match shortfall {
+            Shortfall::Margin(lacking) => self.block.lacks_margin(lacking),
+            Shortfall::Stale => Rejection::StaleOracle,
+        })
+    }
+
+    /// What the order may trade, cut to the position if it is reduce-only.
+    #[inline]
+    fn check_size(
+        &self,
+        sender: SenderId,
+        order: &Order,
+        position: Slot,
+        unfilled: Size,
+    ) -> Result<Size, Rejection> {
+        let position = &self.accounts.positions()[position];
+        // A position below the minimum size must still be closable.
+        if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
+            return Err(Rejection::TooSmall);
+        }
+        let open = self.books.stakes.orders_on(order.account);
+        let alive = self.books.orders.len() - self.books.sweeps.dead();
+        let has_room = open.max(self.books.stakes.orders_of(sender)) < MAX_OPEN_ORDERS
+            && has_room_for_order(open, alive, self.accounts.len());
+        if !has_room && may_rest(order) {
+            return Err(Rejection::TooManyOrders);
+        }
+        let lots = u64::from(unfilled.0);
+        if order.reduce_only {
+            return match closable(position.lots, order.side).min(lots) {
+                0 => Err(Rejection::WouldNotReduce),
+                lots => Ok(Size(lots as u32)),
+            };
+        }
+        let open = position.open_lots[order.side as usize] as u64 + lots;
+        if self.markets[order.market].reduce_only && open > closable(position.lots, order.side) {
+            return Err(Rejection::WouldNotReduce);
+        }
+        let total = position.lots.unsigned_abs() + open;
+        if total > MAX_POSITION_LOTS { Err(Rejection::OutOfRange) } else { Ok(unfilled) }
+    }
+}

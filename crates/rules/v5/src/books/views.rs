@@ -1,0 +1,144 @@
+//! What others may see of the books. Orders that have ended show nowhere here.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::iter;
+
+use tidewater_types::block::OrderRef;
+use tidewater_types::orders::QuoteSlot;
+use tidewater_types::query::OpenOrder;
+use tidewater_types::{AccountId, Side};
+
+use super::Books;
+use super::levels::Level;
+use super::order::Resting;
+use super::stakes::Stake;
+use crate::access::Access;
+use crate::accounts::{Accounts, Position};
+use crate::markets::Markets;
+use crate::store::{Keyed, Slot};
+
+impl Books {
+    /// By sender and key. It reads all that the page's senders have on the account.
+    ///
+    /// A page never ends at a quote. Each mass quote gives its ladder new names, which fall on either side of any cursor
+    /// among its sender's quotes.
+    pub fn open_orders(
+        &self,
+        access: &Access,
+        account: AccountId,
+        after: Option<OrderRef>,
+        page: usize,
+    ) -> (Vec<OpenOrder>, bool) {
+        let mut stakes = self.stakes.of_account(account);
+        stakes.retain(|it| {
+            (!access.is_overdue(account, it.sender) || self.spared(access, it).next().is_some())
+                && after.is_none_or(|after| it.sender >= after.sender)
+        });
+        stakes.sort_unstable_by_key(|stake| stake.sender);
+        let senders = stakes.chunk_by(|one, next| one.sender == next.sender);
+        let mut later = senders
+            .flat_map(|stakes| self.by_key_after(stakes, after))
+            .filter(|it| !self.is_ended(access, it) && !self.expiries.is_overdue(it));
+        let mut orders: Vec<OpenOrder> = Vec::new();
+        while (orders.len() < page || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
+            && let Some(order @ &Resting { market, side, price, remaining, reduce_only, .. }) = later.next()
+        {
+            orders.push(OpenOrder { order: order.name(), market, side, price, remaining, reduce_only });
+        }
+        (orders, later.next().is_some())
+    }
+
+    /// The most orders that a page of the account's reads.
+    pub fn rows_on(&self, account: AccountId) -> usize {
+        self.stakes.orders_on(account) as usize
+    }
+
+    /// The most orders that are read to find those of the account that are overdue.
+    pub fn rows_searched_for_overdue(&self, access: &Access, account: AccountId) -> usize {
+        if self.expiries.any_overdue() || access.any_overdue() { self.rows_on(account) } else { 0 }
+    }
+
+    /// Of one sender's stakes. Only those that are taken are sorted.
+    fn by_key_after(&self, stakes: &[&Stake], after: Option<OrderRef>) -> impl Iterator<Item = &Resting> {
+        let slots: Vec<Slot> = stakes.iter().flat_map(|stake| stake.orders.iter()).collect();
+        let later = self.orders.load_each(&slots).enumerate().filter(|(_, (_, it))| Some(it.name()) > after);
+        let mut heap: BinaryHeap<_> = later.map(|(at, (_, it))| Reverse((it.key.as_u128(), at))).collect();
+        iter::from_fn(move || heap.pop().map(|Reverse((_, at))| &self.orders[slots[at]]))
+    }
+
+    /// The initial margin that the account's overdue orders still hold.
+    pub fn overstated_margin(
+        &self,
+        (markets, accounts, access): (&Markets, &Accounts, &Access),
+        account: AccountId,
+    ) -> i128 {
+        let mut exact = BTreeMap::new();
+        for stake in self.overdue_on(access, account) {
+            let slot = stake.position;
+            let (_, position) = exact.entry(stake.market).or_insert((slot, accounts.positions()[slot]));
+            [Side::Buy, Side::Sell]
+                .into_iter()
+                .for_each(|it| position.open_lots[it as usize] -= stake.lots(it));
+            for exit in self.spared(access, stake) {
+                position.open_lots[exit.side as usize] += i64::from(exit.remaining.0);
+            }
+        }
+        for order in self.expired_on(access, account) {
+            let slot = order.position();
+            let (_, position) = exact.entry(order.market).or_insert((slot, accounts.positions()[slot]));
+            position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
+        }
+        let initial = |position: &Position| position.cross_initial(&markets[position.market]);
+        exact.values().map(|(slot, exact)| initial(&accounts.positions()[*slot]) - initial(exact)).sum()
+    }
+
+    pub fn count_open(&self, access: &Access, account: AccountId) -> u32 {
+        let ended =
+            self.overdue_on(access, account).map(|it| it.len() - self.spared(access, it).count() as u32);
+        self.stakes.orders_on(account) - ended.sum::<u32>() - self.expired_on(access, account).count() as u32
+    }
+
+    /// Those that only their own expiries have ended.
+    fn expired_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Resting> {
+        let stakes = if self.expiries.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
+        let orders = stakes.into_iter().flat_map(|stake| stake.orders.iter()).map(|slot| &self.orders[slot]);
+        orders.filter(|it| self.expiries.is_overdue(it) && !self.is_ended(access, it))
+    }
+
+    /// The orders of an overdue stake that its timers will leave.
+    fn spared(&self, access: &Access, stake: &Stake) -> impl Iterator<Item = &Resting> {
+        self.exits_of(stake.id()).map(|slot| &self.orders[slot]).filter(|it| self.outlives_timers(access, it))
+    }
+
+    /// In no order.
+    fn overdue_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Stake> {
+        let stakes = if access.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
+        stakes.into_iter().filter(move |stake| access.is_overdue(account, stake.sender))
+    }
+
+    pub(super) fn are_all_live(&self, access: &Access) -> bool {
+        !self.sweeps.any() && !access.any_due() && !self.expiries.any_overdue()
+    }
+
+    pub(super) fn is_live(&self, access: &Access, order: &Resting) -> bool {
+        !self.is_dead(order) && self.why_due(access, order).is_none() && !self.expiries.is_overdue(order)
+    }
+
+    /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
+    pub fn live_lots(&self, access: &Access, level: &Level, enough: u64) -> u64 {
+        if self.are_all_live(access) {
+            return level.lots;
+        }
+        let mut lots = 0;
+        for order in
+            self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(|it| self.is_live(access, it))
+        {
+            lots += u64::from(order.remaining.0);
+            if lots >= enough {
+                break;
+            }
+        }
+        lots
+    }
+}

@@ -1,0 +1,49 @@
+//! Keys that have left the state, on their way to the archive.
+
+use std::ops::Range;
+
+use tidewater_types::{Fate, Key, SenderId, UnixMillis};
+
+use super::bucket::{Bucket, bucket_number};
+
+/// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
+pub struct RetiredKeys {
+    pub(super) created: Range<UnixMillis>,
+    /// The span's last bucket. The others were empty.
+    pub(super) bucket: Option<Bucket>,
+}
+
+impl RetiredKeys {
+    pub fn created(&self) -> Range<UnixMillis> {
+        self.created.clone()
+    }
+
+    /// At least the number of keys that ran: it also counts those that only a cancel named.
+    pub fn len(&self) -> usize {
+        self.bucket.as_ref().map_or(0, |bucket| bucket.rows.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// [`Fate::Ran`], if the key is here.
+    pub fn get(&self, sender: SenderId, key: Key) -> Option<Fate> {
+        let bucket = self.bucket.as_ref().filter(|_| bucket_number(key) == bucket_number(self.last_key()))?;
+        bucket.fate(sender, key)
+    }
+
+    /// Each key that ran, with its [`Fate::Ran`].
+    pub fn iter(&self) -> impl Iterator<Item = (SenderId, Key, Fate)> {
+        self.bucket.iter().flat_map(move |bucket| {
+            bucket.rows.iter().filter_map(move |row| {
+                let (sender, key) = row.name().expand(self.last_key());
+                Some((sender, key, row.fate(bucket.first_height)?))
+            })
+        })
+    }
+
+    fn last_key(&self) -> Key {
+        Key::new(self.created.end - 1, u128::MAX)
+    }
+}

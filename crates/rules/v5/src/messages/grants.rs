@@ -1,0 +1,130 @@
+//! An owner's messages about who may act for it: minting and retiring keys, grants and revocations.
+
+use tidewater_types::block::Removal;
+use tidewater_types::fixes::{AuthorityFix, OrderFix};
+use tidewater_types::orders::Limits;
+use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
+
+use crate::Engine;
+use crate::access::{Access, GrantTerms};
+use crate::scope::Scope;
+
+/// What a grant lets its agent do, besides reading the account.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Trader(Option<Limits>),
+    Supervisor,
+}
+
+impl Engine {
+    fn check_delegation(
+        &self,
+        sender: SenderId,
+        account: AccountId,
+        agent: SenderId,
+    ) -> Result<(), Rejection> {
+        self.accounts.check_owner(sender, account)?;
+        self.access.senders().check(agent)?;
+        if agent == sender { Err(Rejection::OutOfRange) } else { Ok(()) }
+    }
+
+    /// The cancels that the agent has sent keep the authority that they had.
+    fn change_role<T>(
+        &mut self,
+        (account, agent): (AccountId, SenderId),
+        change: impl FnOnce(&mut Access) -> T,
+    ) -> T {
+        let was_supervisor = self.access.grants().is_supervisor(account, agent);
+        let result = change(&mut self.access);
+        if self.block.has(OrderFix::CancelKeepsItsAuthority)
+            && self.access.grants().is_supervisor(account, agent) != was_supervisor
+        {
+            self.fences.note_role_change((account, agent), was_supervisor, self.clock.now());
+        }
+        result
+    }
+
+    pub(super) fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<Effect, Rejection> {
+        let sender = self.access.mint(minter, public_key)?;
+        self.books.fit(&self.access, &self.accounts);
+        Ok(Effect::Registered { sender })
+    }
+
+    pub(super) fn retire_key(&mut self, sender: SenderId, agent: SenderId) -> Result<Effect, Rejection> {
+        // The first oracle is the others' holder, and must not silence them.
+        if self.markets.is_oracle(agent) {
+            return Err(Rejection::NotAuthorised);
+        }
+        self.access.retire_key(sender, agent, &self.accounts)?;
+        Ok(Effect::Swept {
+            orders: self.trading().sweep_all(Scope::of_sender(agent), Removal::Revoked) as u32,
+        })
+    }
+
+    pub(super) fn grant(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        (account, agent): (AccountId, SenderId),
+        markets: &[MarketId],
+        expires: Option<UnixMillis>,
+        role: Role,
+    ) -> Result<(), Rejection> {
+        let limits = if let Role::Trader(limits) = role { limits } else { None };
+        self.check_delegation(sender, account, agent)?;
+        self.access.check_unfrozen(account)?;
+        markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;
+        let values = limits.iter().flat_map(|limits| [limits.max_order_value, limits.max_position_value]);
+        if expires.is_some_and(|expires| expires < self.clock.now())
+            || values.flatten().any(|value| value.0 < 0)
+        {
+            return Err(Rejection::OutOfRange);
+        }
+        let grantor = self.access.senders().holder(sender).expect("the sender was checked");
+        let mut terms = GrantTerms {
+            markets: markets.to_vec(),
+            expires,
+            grantor,
+            limits: limits.map(Box::new),
+            supervises: role == Role::Supervisor,
+        };
+        terms.markets.sort_unstable();
+        terms.markets.dedup();
+        terms.markets.shrink_to_fit();
+        let left_out = self.trading().left_out(account, agent, &terms);
+        let has_expired = self.access.grants().is_overdue(account, agent);
+        self.change_role((account, agent), |access| access.grant(sender, account, agent, key, terms))?;
+        if has_expired {
+            self.trading().sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
+        }
+        // A grant replaces the one before, so orders in markets that it leaves out must go.
+        for market in left_out {
+            self.trading().sweep_all(
+                Scope { market: Some(market), ..Scope::of_agent(account, agent) },
+                Removal::Revoked,
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn revoke(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        account: AccountId,
+        agent: SenderId,
+    ) -> Result<Effect, Rejection> {
+        let acts_for_owner =
+            self.access.supervises(sender, account) && !self.access.supervises(agent, account);
+        let owner = if acts_for_owner { self.accounts.owner(account)? } else { sender };
+        self.check_delegation(owner, account, agent)?;
+        self.trading().fire_overdue_in(Scope::of_agent(account, agent));
+        // The owner may have a grant with this very key, which was not made after it.
+        let wins_tie = acts_for_owner && self.block.has(AuthorityFix::RevocationWinsTie);
+        let key = Key(key.as_u128().saturating_add(wins_tie.into()).to_be_bytes());
+        self.change_role((account, agent), |access| access.revoke(owner, account, agent, key));
+        Ok(Effect::Swept {
+            orders: self.trading().sweep_all(Scope::of_agent(account, agent), Removal::Revoked) as u32,
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! The ledger of fair shares, on the terms that the operator and the last seal have set.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_shares::{Fixes, Shares, Terms};
+use tidewater_types::UnixMillis;
+use tidewater_types::clock::ClockState;
+use tidewater_types::seal::Seal;
+use tidewater_types::venue::Policy;
+
+use crate::block::Switches;
+use crate::store::{FrozenSection, Reader, Section, Sum};
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct FairShares {
+    pub ledger: Shares,
+    sealed: Sealed,
+}
+
+/// As the last seal had them.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Sealed {
+    capacity: Option<u32>,
+    stall_ms: u32,
+    is_easing: bool,
+}
+
+#[inline(always)]
+pub fn fixes(switches: Switches) -> Fixes {
+    Fixes::those(|fix| switches.has(fix))
+}
+
+impl FairShares {
+    pub fn advance(&mut self, now: UnixMillis, policy: &Policy, switches: Switches) {
+        let Sealed { capacity, stall_ms, is_easing } = self.sealed;
+        let capacity = policy.capacity.min(capacity.unwrap_or(u32::MAX));
+        // A second of a clock that eases lasts for two.
+        let capacity = if is_easing { capacity.saturating_mul(2) } else { capacity };
+        self.ledger.advance(now, Terms { capacity, budgets: policy.budgets, stall_ms }, fixes(switches));
+    }
+
+    /// Its terms hold from the next commit.
+    pub fn follow_seal(&mut self, seal: &Seal) {
+        self.ledger.note_seal();
+        let is_easing = seal.clock == ClockState::Easing;
+        self.sealed = Sealed { capacity: seal.capacity, stall_ms: seal.outage_ms, is_easing };
+    }
+}
+
+impl Section for FairShares {
+    fn sum(&mut self) -> Sum {
+        Sum::of(&(self.ledger.checksum(), self.sealed))
+    }
+
+    fn freeze(&mut self) -> Arc<dyn FrozenSection> {
+        Arc::new(self.clone())
+    }
+
+    fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
+        Self::deserialize_reader(reader).map(|shares| *self = shares)
+    }
+}
