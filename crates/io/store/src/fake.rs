@@ -55,6 +55,8 @@ struct Folder {
     errors: Option<(Errors, Xoshiro256PlusPlus)>,
     has_erred: bool,
     taken_bytes: u64,
+    /// Of whole files, whose length is known only once they are written.
+    put_bytes: u64,
 }
 
 /// Clones share one folder. Give a machine [`FakeDisk::handle`], and keep a clone to drive it with.
@@ -77,6 +79,16 @@ impl FakeDisk {
     pub fn is_busy(&self) -> bool {
         let folder = self.folder();
         !folder.failed && (0..folder.queues.len()).any(|queue| folder.may_go_on(queue))
+    }
+
+    /// What the next step writes, and the whole files that were written since the last call.
+    pub fn take_bytes_to_write(&self) -> u64 {
+        let mut folder = self.folder();
+        let bytes = |queue: &Queue| match queue.waiting.front() {
+            Some((_, Request::Write { bytes, .. })) => bytes.len() as u64,
+            _ => 0,
+        };
+        folder.queues.iter().map(bytes).sum::<u64>() + std::mem::take(&mut folder.put_bytes)
     }
 
     /// Completes the oldest request of each queue.
@@ -260,6 +272,7 @@ impl Folder {
             Request::Put(producer) => {
                 let mut bytes = Vec::new();
                 producer(&mut bytes)?;
+                self.put_bytes += bytes.len() as u64;
                 self.shelved.remove(&name);
                 self.files.insert(name, bytes);
             }

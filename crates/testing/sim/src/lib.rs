@@ -54,8 +54,8 @@
 //! | part | faults |
 //! |---|---|
 //! | Processes | Kills, pauses, power cuts of any part or of everything, workers that start late, replicas lost for good |
-//! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, late messages from dead processes |
-//! | Disks | Slow, full, wiped or rolled back; damaged bytes and headers; files lost, emptied, zeroed or cut short; writes torn or lost at a crash |
+//! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, lost packets, capped rates, late messages from dead processes |
+//! | Disks | Slow, capped, full, wiped or rolled back; damaged bytes and headers; files lost, emptied, zeroed or cut short; writes torn or lost at a crash |
 //! | The engine | In a third of the storms, ambushes and sieges it refuses one attempt in four, whatever its holder's share |
 //! | Clocks | One site's or most sites' wrong by hours; the operator confirms them, right or not |
 //!
@@ -106,7 +106,7 @@ pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time, time_beside_a_limper};
 pub use story::{
     change_shards_in_an_overload_between_continents, describe, restart_between_continents, run, run_ambush,
-    run_with_refusals,
+    run_with_refusals, run_with_usual_loss,
 };
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

@@ -83,6 +83,10 @@ pub struct Scenario {
     /// Two roots, and two below them that feed the gateways; or none.
     pub relays: u16,
     pub has_subscribers: bool,
+    /// Storms also cap links and disks, and have links lose much.
+    pub has_narrows: bool,
+    /// From when trading begins, links lose up to 1% of their packets.
+    pub has_usual_loss: bool,
     /// Cancels too are certified before they are proposed.
     pub is_strict: bool,
     /// Leaders strike lost replicas out this soon, so that short faults lead to strikes.
@@ -124,6 +128,8 @@ impl Scenario {
             followers: pick(random, &[0, 0, 0, 1]),
             relays: 0,
             has_subscribers: false,
+            has_narrows: false,
+            has_usual_loss: false,
             is_strict: seed % 7 == 6,
             strike_after_us: (matches!(profile, Profile::Storm | Profile::Siege) && seed % 3 == 2)
                 .then_some(seed % 4 * 20 * MS),

@@ -17,6 +17,8 @@ pub mod histories;
 mod hung_disks;
 #[cfg(test)]
 mod last_four;
+#[cfg(test)]
+mod narrow;
 mod pages;
 #[cfg(test)]
 mod recovery;
@@ -83,6 +85,15 @@ pub fn run_with_refusals(seed: u64) -> Outcome {
     outcome
 }
 
+/// Runs a seed that judges service, with the loss of packets that [`run`] spares it.
+pub fn run_with_usual_loss(seed: u64) -> Outcome {
+    let (mut scenario, random) = draw_all(seed, Profile::of(seed), None);
+    scenario.has_usual_loss = true;
+    let mut story = Story::new(&scenario, random);
+    let failure = story.play(None).err();
+    story.judge(failure)
+}
+
 /// What a seed draws, in one line, without running it.
 pub fn describe(seed: u64) -> String {
     draw(seed, Profile::of(seed)).0.to_string()
@@ -124,6 +135,13 @@ fn draw(seed: u64, profile: Profile) -> (Scenario, Random) {
 }
 
 fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
+    let (scenario, random) = draw_all(seed, profile, ambush);
+    let mut story = Story::new(&scenario, random);
+    let failure = story.play(ambush).err();
+    story.judge(failure)
+}
+
+fn draw_all(seed: u64, profile: Profile, ambush: Option<Ambush>) -> (Scenario, Random) {
     let (mut scenario, random) = draw(seed, profile);
     // A hole does most harm where no snapshot comes after it, and the workers that are down leave no replica whole.
     if matches!(ambush, Some(Ambush::HoleALogWithARegionDown | Ambush::HoleALogWithWorkersDown)) {
@@ -147,9 +165,9 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     if ambush.is_none() && (seed + seed / 50) % 4 == 1 {
         scenario.add_a_store();
     }
-    let mut story = Story::new(&scenario, random);
-    let failure = story.play(ambush).err();
-    story.judge(failure)
+    scenario.has_narrows = ambush.is_none() && (seed + seed / 50) % 3 == 1;
+    scenario.has_usual_loss = ambush.is_none() && (seed + seed / 50) % 7 < 2 && !profile.judges_service();
+    (scenario, random)
 }
 
 impl<'a> Story<'a> {
@@ -256,6 +274,9 @@ impl<'a> Story<'a> {
     fn trade(&mut self, ambush: Option<Ambush>) -> Result<(), Failure> {
         let (start_us, world) = (self.world.now_us(), &mut self.world);
         world.note("trading");
+        if world.scenario.has_usual_loss {
+            Nemesis::lose_some_packets(world);
+        }
         world.clients.traders = Some(Traders::new(start_us, world.scenario, &mut world.random));
         self.measured = start_us..start_us + 1;
         if let Some(ambush) = ambush {
@@ -432,9 +453,10 @@ impl<'a> Story<'a> {
 
     fn judge_by(self, facts: Facts, failure: Option<Failure>) -> Outcome {
         let now_us = self.world.now_us();
-        let World { scenario, mut nodes, clients, witness, mut coverage, diary, .. } = self.world;
+        let World { scenario, mut nodes, network, clients, witness, mut coverage, diary, .. } = self.world;
         coverage.add("isolated positions closed", witness.isolated_closed);
         let last_block = witness.newest;
+        coverage.add("packets lost", network.lost_packets);
         coverage.add("stops fired", witness.stops_fired);
         coverage.add("payments approved", witness.approvals.count);
         coverage.add("dead-man switches fired", witness.switch.times_fired);

@@ -17,6 +17,8 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
     for reached in [
         "batches found on four disks",
         "batches repaired",
+        "capped disks",
+        "capped links",
         "changes of leader",
         "cold starts",
         "dead-man switches fired",
@@ -28,6 +30,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "isolated positions closed",
         "late workers",
         "limps",
+        "lossy links",
         "one-way cuts",
         "outages of the store",
         "payments approved",
@@ -36,6 +39,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "reads of the store",
         "replicas destroyed",
         "replicas struck",
+        "runs with usual loss",
         "sieges",
         "slow venues",
         "snapshots lent",
@@ -248,6 +252,16 @@ fn known_issue_a_rare_seed_says_no_outage_that_its_witness_did_not_see() {
 #[should_panic(expected = "broken: wrongly_throttled")]
 fn known_issue_a_rare_seed_throttles_nobody_within_its_share() {
     assert_all_pass(5_001_929..5_001_930, run);
+}
+
+#[test]
+fn a_loss_of_up_to_one_percent_excuses_nothing() {
+    let (mut failures, judged) = (Vec::new(), (0..300).filter(|seed| matches!(seed % 50, 0..=4 | 21 | 22)));
+    run_many_of(tidewater_sim::run_with_usual_loss, judged, |outcome| {
+        failures.extend(outcome.failure.map(|failure| (outcome.seed, failure)));
+        true
+    });
+    assert!(failures.is_empty(), "loss broke promises: {failures:?}");
 }
 
 #[test]

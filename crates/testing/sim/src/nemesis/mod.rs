@@ -12,6 +12,7 @@ mod hub;
 mod left_behind;
 mod long_outage;
 mod mild;
+mod narrows;
 mod outages;
 mod resharding;
 mod restart;

@@ -68,6 +68,12 @@ impl Nemesis {
             let longest_us = pick(&mut world.random, &[beat_us / 8, beat_us, 4 * beat_us]);
             let span_us = world.random.random_range(0..longest_us).min(end_us - world.now_us());
             self.strike(world, kind, span_us);
+            if world.scenario.has_narrows && world.random.random_ratio(1, 3) {
+                let (target, other) = (target(world), target(world));
+                let other = if world.random.random() { target.elsewhere(world) } else { other };
+                let span_us = world.random.random_range(0..4 * beat_us).min(end_us - world.now_us());
+                self.narrow(world, &target, &other, span_us);
+            }
             let gap_us = if world.random.random_ratio(1, 4) {
                 0
             } else {

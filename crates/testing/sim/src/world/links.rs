@@ -5,7 +5,7 @@ use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 
 use super::{Event, World};
-use crate::network::{Packet, Session};
+use crate::network::{Due, Flow, Packet, Sent, Session, Step};
 use crate::node::Index;
 use crate::{MS, witness};
 
@@ -34,9 +34,8 @@ impl World<'_> {
     /// What a dead node had sent still arrives, unless its next run links up first.
     pub(super) fn drop_links(&mut self, index: Index, silently: bool) {
         for peer in 0..self.nodes.len() {
-            let path = self.network.path(index, peer);
-            path.dialling = false;
-            let Some(session) = path.session.take() else { continue };
+            self.network.path(index, peer).dialling = false;
+            let Some(session) = self.network.set_session(index, peer, None) else { continue };
             let timeout_us =
                 if silently { self.random.random_range(0..4 * self.scenario.beat_us()) } else { 0 };
             self.transmit(self.now_us() + timeout_us, index, peer, session, Packet::Down);
@@ -94,8 +93,31 @@ impl World<'_> {
         if Some(self.nodes[from].lineage.epoch) > self.witness.gone_back {
             self.witness.overhear(self.nodes[from].id, &message, &mut self.coverage);
         }
-        let at_us = self.now_us().max(self.efforts[from].done_us);
-        self.transmit(at_us, from, peer, session, Packet::Message(message));
+        let (now_us, at_us) = (self.now_us(), self.now_us().max(self.efforts[from].done_us));
+        match self.network.send((now_us, at_us), from, peer, message, &mut self.random) {
+            Sent::Whole(arrival_us, message) => {
+                let packet = Packet::Message(message);
+                self.agenda.add(arrival_us, (peer, Event::Packet { from, session, packet }));
+            }
+            Sent::Queued(Some(flow)) => self.agenda.add(at_us, (from, Event::Wire(flow, Step::Send))),
+            Sent::Queued(None) => {}
+            Sent::Overflowed => {
+                self.coverage.count("links overflowed");
+                self.reset(from, peer);
+            }
+        }
+    }
+
+    pub(super) fn move_packets(&mut self, flow: Flow, step: Step) {
+        let (Flow { from, to, session, .. }, mut due) = (flow, Vec::new());
+        self.network.step(self.now_us(), flow, step, &mut due);
+        for (at_us, due) in due {
+            let event = match due {
+                Due::Step(step) => Event::Wire(flow, step),
+                Due::Message(message) => Event::Packet { from, session, packet: Packet::Message(message) },
+            };
+            self.agenda.add(at_us, (to, event));
+        }
     }
 
     fn transmit(
@@ -106,7 +128,8 @@ impl World<'_> {
         session: Session,
         packet: Packet,
     ) -> Micros {
-        let arrival_us = self.network.arrival_us(sent_us, from, to, &packet, &mut self.random);
+        let is_up = matches!(packet, Packet::Up { .. });
+        let arrival_us = self.network.signal_us(sent_us, from, to, is_up, &mut self.random);
         self.agenda.add(arrival_us, (to, Event::Packet { from, session, packet }));
         arrival_us
     }
@@ -147,7 +170,7 @@ impl World<'_> {
     }
 
     fn set_link(&mut self, index: Index, peer: Index, session: Option<Session>) {
-        self.network.path(index, peer).session = session;
+        self.network.set_session(index, peer, session);
         let (peer, up) = (self.nodes[peer].id, session.is_some());
         tracing::debug!(%peer, up, "link");
         self.give(index, |machine, now, out| machine.handle_link(now, peer, up, out));

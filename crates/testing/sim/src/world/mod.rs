@@ -7,6 +7,7 @@ mod links;
 mod relays;
 mod releases;
 mod store;
+mod volume;
 
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
@@ -14,13 +15,14 @@ use tidewater_types::clock::ClockState;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
 use tidewater_types::peer::ToPrimary;
-use tidewater_types::{GatewayId, Micros, NodeId, QUORUM, release};
+use tidewater_types::{GatewayId, Micros, NodeId, QUORUM, REPLICAS, release};
 
 pub use self::duplicates::Unheard;
 use self::effort::Effort;
+pub use self::volume::Volume;
 use crate::agenda::Agenda;
 use crate::clients::{Call, Clients};
-use crate::network::{Network, Packet, Session};
+use crate::network::{Flow, Network, Packet, Session, Step};
 use crate::node::{self, Index, Node, Program};
 use crate::outcome::Coverage;
 use crate::scenario::Scenario;
@@ -34,6 +36,7 @@ const LEAST_SYNC_US: Micros = 100;
 
 enum Event {
     Packet { from: Index, session: Session, packet: Packet },
+    Wire(Flow, Step),
     Connect { peer: Index },
     Call(ConnectionId, Call),
     Poll,
@@ -46,6 +49,8 @@ pub struct World<'a> {
     pub random: Random,
     pub nodes: Vec<Node>,
     pub network: Network,
+    /// By replica.
+    pub volumes: [Volume; REPLICAS],
     pub clients: Clients,
     pub witness: Witness,
     pub coverage: Coverage,
@@ -71,10 +76,10 @@ pub type Failure = String;
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, mut random: Random) -> Self {
         let nodes = node::all(scenario);
-        let round_trip_us = |a: Index, b: Index| scenario.layout.round_trip_us(nodes[a].site, nodes[b].site);
         Self {
             scenario,
-            network: Network::new(nodes.len(), scenario.jitter_us, round_trip_us),
+            network: Network::new(scenario, nodes.iter().map(|node| node.site).collect()),
+            volumes: Default::default(),
             efforts: vec![Effort::default(); nodes.len()],
             nodes,
             clients: Clients::new(scenario, &mut random),
@@ -125,7 +130,9 @@ impl<'a> World<'a> {
                 {
                     resumes_us = resumes_us.max(severed_us.end);
                 }
-                if self.now_us() < resumes_us && !matches!(event, Event::DiskDone { .. } | Event::Poll) {
+                if self.now_us() < resumes_us
+                    && !matches!(event, Event::DiskDone { .. } | Event::Poll | Event::Wire(..))
+                {
                     self.agenda.put_off(resumes_us, order, (index, event));
                     continue;
                 }
@@ -189,6 +196,7 @@ impl<'a> World<'a> {
         release::play_next(node.runs_next);
         match event {
             Event::Packet { from, session, packet } => self.receive(from, index, session, packet),
+            Event::Wire(flow, step) => self.move_packets(flow, step),
             Event::Connect { peer } => self.connect(index, peer),
             Event::Call(connection, call) => self.call(index, connection, call),
             Event::Poll if node.poll_due_us == now_us => return self.poll(index),
@@ -366,8 +374,13 @@ impl<'a> World<'a> {
             if let Some(Program::Executor(both)) = &mut node.program {
                 both.archivist_stuck_until_us = stuck_until_us;
             }
-            let takes_us =
-                LEAST_SYNC_US + slow_us + self.random.random_range(0..=self.scenario.jitter_us / 2);
+            let bytes = node.disk.take_bytes_to_write();
+            let volume = node.id.replica().map(|replica| &mut self.volumes[replica.index()]);
+            let queued_us = volume.map_or(0, |volume| volume.write(now_us, bytes));
+            let takes_us = LEAST_SYNC_US
+                + queued_us
+                + slow_us
+                + self.random.random_range(0..=self.scenario.jitter_us / 2);
             self.agenda.add(now_us + takes_us, (index, Event::DiskDone { boot: node.boot }));
         }
     }

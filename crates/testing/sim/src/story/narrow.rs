@@ -1,0 +1,306 @@
+//! `workloads/calm-then-burst.toml` on links and disks that lose packets or carry only so much.
+//!
+//! The rates of cost and of bytes are the real ones. To spare the simulator, a maker's message cancels twenty orders. Their
+//! keys are random, so it weighs about as much as twenty cancels that have been packed.
+
+use std::fmt::{self, Display, Formatter};
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use tidewater_check::history::Sender;
+use tidewater_check::{Promise, Report};
+use tidewater_types::action::Operation;
+use tidewater_types::block::OrderRef;
+use tidewater_types::client::Verdict;
+use tidewater_types::{Action, Entry, GatewayId, HolderId, Key, Micros, REPLICAS, SenderId};
+
+use super::Story;
+use super::recovery::{one_gateway_each, p99_us, trade};
+use crate::clients::{Ticket, Traders, public_key};
+use crate::network::Congestion;
+use crate::outcome::Outcome;
+use crate::scenario::Scenario;
+use crate::world::World;
+use crate::{MS, Random};
+
+const MAKERS: Range<u32> = 11..51;
+const ORDERS_PER_MESSAGE: u64 = 20;
+/// These two stand for the thousands of quiet holders of a real venue.
+const QUIET: [HolderId; 2] = [HolderId(3), HolderId(4)];
+const QUIET_WEIGHT: u32 = 5_000;
+const QUIET_PER_MS: u32 = 2;
+const CALM_PER_S: u64 = 80_000;
+const CALM_MS: u64 = 2_000;
+/// Latency must be calm again so soon after the offers fit. It is then measured for a second.
+const RECOVERY_MS: u64 = 2_000;
+const MBIT: u64 = 125_000;
+
+#[derive(Clone, Copy)]
+struct Conditions {
+    seed: u64,
+    /// Of the packets between any two sites, and between the first two regions.
+    loss_percent: f64,
+    loss_between_two_regions_percent: f64,
+    congestion: Congestion,
+    /// For each node, each way.
+    link_bytes_per_s: Option<u64>,
+    /// For each replica.
+    disk_bytes_per_s: Option<u64>,
+    /// What the makers offer after the calm, in cost.
+    burst_per_s: u64,
+    burst_ms: u64,
+    /// The machines carry the burst, so the makers must not be throttled.
+    is_served: bool,
+}
+
+const CLEAN: Conditions = Conditions {
+    seed: 0,
+    loss_percent: 0.0,
+    loss_between_two_regions_percent: 0.0,
+    congestion: Congestion::Tolerant,
+    link_bytes_per_s: None,
+    disk_bytes_per_s: None,
+    burst_per_s: 1_500_000,
+    burst_ms: 200,
+    is_served: true,
+};
+
+/// What the checker follows the committed capacity down to, where the links or disks carry less than is offered.
+const CAPACITY_FLOOR: u32 = 20_000;
+
+struct Run {
+    /// Of the quiet holders' cancels: before the burst, in it, in the two seconds after it, and then.
+    p99s_us: [Micros; 4],
+    /// What nodes gave their links to other sites, and the most that waited on one connection.
+    written_bytes: u64,
+    most_queued_bytes: u64,
+    /// The makers' messages that got an outcome, and those that were refused.
+    served: usize,
+    refused: usize,
+    outcome: Outcome,
+}
+
+struct Market<'a, 'b> {
+    world: &'b mut World<'a>,
+    traders: Traders,
+    due: i64,
+    makers: Vec<Ticket>,
+    most_queued_bytes: u64,
+}
+
+impl Market<'_, '_> {
+    /// Returns the quiet holders' cancels.
+    fn offer(&mut self, per_s: u64, span_ms: u64) -> Vec<(Ticket, Micros)> {
+        let (world, mut cancels) = (&mut *self.world, Vec::new());
+        for ms in 0..span_ms {
+            self.due += per_s as i64 / 1_000;
+            while self.due > 0 {
+                self.due -= ORDERS_PER_MESSAGE as i64;
+                let (now_us, sender) = (world.now_us(), SenderId(world.random.random_range(MAKERS)));
+                let (key, home) =
+                    (world.clients.key(now_us, 0), GatewayId((sender.0 % REPLICAS as u32) as u16));
+                let order = |_| {
+                    let created = key.created() - world.random.random_range(20_000..80_000);
+                    OrderRef { sender, key: Key::new(created, world.random.random()) }
+                };
+                let action = Action::CancelMany { orders: (0..ORDERS_PER_MESSAGE).map(order).collect() };
+                self.makers.push(world.clients.submit(now_us, Entry { sender, key, action }, Some(home), 0));
+            }
+            cancels.extend(trade(world, &mut self.traders, QUIET_PER_MS, 1));
+            if ms % 50 == 0 {
+                let most_bytes = world.network.most_queued_bytes(world.now_us());
+                self.most_queued_bytes = self.most_queued_bytes.max(most_bytes);
+            }
+        }
+        cancels
+    }
+}
+
+impl Conditions {
+    fn impose(self, world: &mut World, until_us: Micros) {
+        let regions = world.scenario.layout.regions;
+        let regions = Vec::from_iter(world.nodes.iter().map(|node| regions[node.site.index()]));
+        world.network.congestion = self.congestion;
+        for from in 0..regions.len() {
+            for to in 0..regions.len() {
+                let is_between = regions[from] + regions[to] == 1;
+                let percent =
+                    self.loss_percent + if is_between { self.loss_between_two_regions_percent } else { 0.0 };
+                if percent > 0.0 {
+                    world.network.set_loss(from, to, percent / 100.0, until_us);
+                }
+            }
+            self.link_bytes_per_s.inspect(|&per_s| world.network.cap(from, per_s, until_us));
+        }
+        if let Some(per_s) = self.disk_bytes_per_s {
+            world.volumes.iter_mut().for_each(|volume| volume.cap(per_s, until_us));
+        }
+    }
+
+    /// Whatever happens to its service, the venue must stay safe, and trade again once the conditions have ended.
+    fn play(self) -> Run {
+        let mut random = Random::seed_from_u64(self.seed);
+        let scenario = Scenario { seed: self.seed, capacity: 2_000_000, ..one_gateway_each(&mut random) };
+        let mut story = Story::new(&scenario, random);
+        story.found().unwrap();
+        let makers = MAKERS.map(|place| Operation::Onboard { public_key: public_key(place), weight: 1 });
+        let weights = QUIET.map(|holder| Operation::SetWeight { holder, weight: QUIET_WEIGHT });
+        story.operate("the makers", makers.chain(weights).collect()).unwrap();
+        story.world.clients.register(MAKERS.len() as u32);
+        story.wait_until_ready().unwrap();
+
+        let world = &mut story.world;
+        let (start_us, written_bytes) = (world.now_us(), world.network.written_between_sites_bytes);
+        self.impose(world, start_us + (CALM_MS + self.burst_ms + RECOVERY_MS + 1_500) * MS);
+        story.measured.start = start_us;
+        let traders = Traders::new(0, &scenario, &mut world.random);
+        let mut market = Market { world, traders, due: 0, makers: Vec::new(), most_queued_bytes: 0 };
+        // Connections open their windows.
+        market.offer(CALM_PER_S, 500);
+        let calm = market.offer(CALM_PER_S, CALM_MS - 700);
+        market.offer(CALM_PER_S, 200);
+        let burst = market.offer(CALM_PER_S + self.burst_per_s, self.burst_ms);
+        let cancels = [calm, burst, market.offer(CALM_PER_S, RECOVERY_MS), market.offer(CALM_PER_S, 1_000)];
+        market.offer(CALM_PER_S, 500);
+        let Market { makers, most_queued_bytes, .. } = market;
+        let written_bytes = story.world.network.written_between_sites_bytes - written_bytes;
+        story.stop_trading();
+        let failure = story.demand_progress().and_then(|()| story.close_books()).err();
+
+        let p99s_us = cancels.map(|it| p99_us(&story.world, &it));
+        let verdicts = || makers.iter().map(|&ticket| &story.world.clients.intents[ticket].verdict);
+        let served = verdicts().filter(|it| matches!(it, Some(Verdict::Outcome { .. }))).count();
+        let refused = verdicts().filter(|it| matches!(it, Some(Verdict::Refused(_)))).count();
+        let (mut facts, group) = (story.facts(), Some((!self.is_served).into()));
+        facts.senders.extend(MAKERS.map(|id| Sender { id: SenderId(id), holder: HolderId(id), group }));
+        facts.weights.extend(QUIET.map(|holder| (holder, QUIET_WEIGHT)));
+        facts.capacity_floor = (!self.is_served).then_some(CAPACITY_FLOOR);
+        let has_recovered = failure.is_none();
+        let outcome = story.judge_by(facts, failure);
+        assert!(has_recovered && outcome.report.as_ref().is_some_and(Report::is_safe), "{outcome}");
+        let run = Run { p99s_us, written_bytes, most_queued_bytes, served, refused, outcome };
+        println!("{run}");
+        run
+    }
+
+    /// The same load on perfect links and disks.
+    fn clean(self) -> Run {
+        Self {
+            seed: self.seed,
+            burst_per_s: self.burst_per_s,
+            burst_ms: self.burst_ms,
+            is_served: self.is_served,
+            ..CLEAN
+        }
+        .play()
+    }
+
+    /// Every promise holds, and quiet cancels take at most so many times as long: in the calm, and in the burst.
+    fn assert_hardly_felt(self, times: [f64; 2]) {
+        let (run, clean) = (self.play(), self.clean());
+        assert!(run.outcome.failure.is_none(), "promises broke: {}", run.outcome);
+        let is_quick = |phase: usize| run.p99s_us[phase] as f64 <= times[phase] * clean.p99s_us[phase] as f64;
+        assert!(is_quick(0) && is_quick(1), "quiet cancels were slow");
+    }
+
+    /// The venue carries less than is offered, and only the makers pay for that.
+    fn assert_no_collapse(self) {
+        let conditions = Self { is_served: false, ..self };
+        let run = conditions.play();
+        assert_eq!(
+            run.report().violations[&Promise::WronglyThrottled],
+            0,
+            "it collapsed: shares were refused"
+        );
+        assert!(run.p99s_us.iter().all(|&it| it < 250 * MS), "it collapsed: quiet cancels were slow");
+        assert!(2 * run.p99s_us[3] <= 3 * run.p99s_us[0], "it collapsed: it was not calm again");
+        assert!(
+            2 * run.written_bytes <= 3 * conditions.clean().written_bytes,
+            "it collapsed: the traffic grew"
+        );
+    }
+}
+
+impl Run {
+    fn report(&self) -> &Report {
+        self.outcome.report.as_ref().expect("it was judged")
+    }
+}
+
+impl Display for Run {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (report, [written_mb, queued_mb]) =
+            (self.report(), [self.written_bytes, self.most_queued_bytes].map(|it| it as f64 / 1e6));
+        writeln!(
+            f,
+            "quiet cancels' p99 in ms (calm, burst, next 2 s, then): {:?}",
+            self.p99s_us.map(|it| (it / MS).min(99_999))
+        )?;
+        writeln!(f, "  {written_mb:.0} MB between sites, at most {queued_mb:.1} queued on one connection")?;
+        writeln!(
+            f,
+            "  makers: {} served, {} refused; {}",
+            self.served,
+            self.refused,
+            report.cause.as_deref().unwrap_or("no promise broke")
+        )?;
+        let mut capacities =
+            Vec::from_iter(report.timeline.iter().map(|it| (it.start_s, it.capacity / 1_000)));
+        capacities.dedup_by_key(|(_, thousands)| *thousands);
+        write!(f, "  capacity in thousands:")?;
+        capacities.iter().try_for_each(|(at_s, thousands)| write!(f, " {thousands} at {at_s:.1} s,"))
+    }
+}
+
+#[test]
+fn clean_links_serve_the_burst() {
+    let run = CLEAN.play();
+    assert!(run.outcome.failure.is_none(), "{}", run.outcome);
+}
+
+#[test]
+#[should_panic(expected = "quiet cancels were slow")]
+fn known_issue_a_loss_of_one_packet_in_a_thousand_is_hardly_felt() {
+    Conditions { loss_percent: 0.1, ..CLEAN }.assert_hardly_felt([1.5, 1.5]);
+}
+
+#[test]
+#[should_panic(expected = "quiet cancels were slow")]
+fn known_issue_a_loss_of_five_percent_between_two_regions_is_hardly_felt() {
+    Conditions { loss_between_two_regions_percent: 5.0, ..CLEAN }.assert_hardly_felt([1.5, 1.5]);
+}
+
+#[test]
+#[should_panic(expected = "quiet cancels were slow")]
+fn known_issue_a_loss_of_one_percent_is_hardly_felt() {
+    Conditions { loss_percent: 1.0, ..CLEAN }.assert_hardly_felt([1.5, 2.5]);
+}
+
+#[test]
+#[should_panic(expected = "it collapsed")]
+fn known_issue_a_loss_of_one_percent_with_reno_is_no_collapse() {
+    Conditions { loss_percent: 1.0, congestion: Congestion::Reno, ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+fn a_loss_of_five_percent_is_no_collapse() {
+    Conditions { loss_percent: 5.0, ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+#[should_panic(expected = "it collapsed")]
+fn known_issue_links_of_100_mbit_are_no_collapse() {
+    Conditions { link_bytes_per_s: Some(100 * MBIT), ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+#[should_panic(expected = "it collapsed")]
+fn known_issue_a_lasting_flood_on_links_of_100_mbit_is_no_collapse() {
+    Conditions { link_bytes_per_s: Some(100 * MBIT), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+#[should_panic(expected = "it collapsed")]
+fn known_issue_a_lasting_flood_on_slow_disks_is_no_collapse() {
+    Conditions { disk_bytes_per_s: Some(30_000_000), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
+}
