@@ -7,9 +7,7 @@ use tidewater_config::keys;
 use tidewater_types::action::Operation;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::orders::Ladder;
 use tidewater_types::query::past::Span;
-use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 use tokio::runtime::Runtime;
@@ -21,7 +19,6 @@ const MARKET: MarketId = MarketId(0);
 const MARK: u32 = 50_000;
 const MAKERS: AccountId = AccountId(0);
 const TAKERS: AccountId = AccountId(1);
-const PROBES: AccountId = AccountId(2);
 
 #[derive(Default)]
 struct Told {
@@ -143,26 +140,6 @@ impl Traders {
     fn position(&self) -> u64 {
         let account = self.runtime.block_on(self.senders[1].account(TAKERS)).unwrap();
         account.positions.first().map_or(0, |position| position.size.unsigned_abs())
-    }
-
-    /// Whether a stop follows its entry to a new quote, as it does from rules 5 on.
-    pub fn has_the_new_rules(&self) -> bool {
-        let probe = &self.senders[2];
-        let quote = async |lots| {
-            let bids = vec![(Price(MARK - 100), Size(lots))];
-            let ladder =
-                Ladder { account: PROBES, market: MARKET, bids, asks: Vec::new(), cancels_only: false };
-            execute(probe, Action::Quote(ladder.into())).await;
-            probe.open_orders(PROBES).await.unwrap()[0].order.key
-        };
-        self.runtime.block_on(async {
-            let trigger = Trigger { entry: Some(quote(10).await), ..Trigger::stop(Price(MARK - 500)) };
-            let exit =
-                Order { reduce_only: true, ..order(PROBES, Side::Sell, MARK - 600, TimeInForce::Market) };
-            assert_eq!(execute(probe, Stop::new(exit, trigger).into()).await, Effect::Done);
-            let smaller = quote(8).await;
-            probe.stops(PROBES).await.unwrap().iter().any(|stop| stop.trigger.entry == Some(smaller))
-        })
     }
 
     /// Every fate and header stands, and the feed and the past each show every trade once.

@@ -95,7 +95,7 @@ impl AnyEngine {
     /// Call it after each seal while an upgrade is announced, and then run [`Self::take_chore`].
     pub fn copy_ahead(&mut self) {
         if let Kind::Live(engine) = &mut self.kind
-            && engine.rules() != Rules::V4
+            && engine.rules() >= Rules::NEWEST
         {
             self.ahead.begin_round(engine);
         }
@@ -103,7 +103,7 @@ impl AnyEngine {
 
     /// Whether the copy keeps within a block of the state, or none is needed.
     pub fn is_copied(&self) -> bool {
-        self.rules() == Rules::V4
+        self.rules() < Rules::NEWEST
             || self.ahead.copying.as_ref().is_some_and(|it| it.quick_rounds >= QUICK_ROUNDS)
     }
 

@@ -52,7 +52,9 @@ impl AnyEngine {
             (Kind::V3(engine), Rules::V3, Rules::V4) if has_sealed => {
                 self.kind = Kind::Live(Box::new(Engine::import(&engine.export())));
             }
-            (Kind::Live(engine), Rules::V4, Rules::V5) if has_sealed => engine.adopt(rules),
+            (Kind::Live(engine), Rules::V4 | Rules::V5, Rules::V5 | Rules::V6) if has_sealed => {
+                engine.adopt(rules)
+            }
             (Kind::Live(engine), ..) if has_sealed && rules.0 == from.0 + 1 => {
                 let next = self.ahead.take_over(engine, rules);
                 self.ahead.discard(std::mem::replace(engine, next));

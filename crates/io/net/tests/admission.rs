@@ -203,7 +203,7 @@ fn an_old_relay_stops_when_the_relay_above_it_has_finalized_and_gets_blocks() {
     }
     venue.file.save(&venue.file.folder).unwrap();
     let mut old = venue.start(NodeId::Relay(inner));
-    release::play_next(true);
+    release::play(release::Release::Next);
     let mut new = venue.start(NodeId::Relay(root));
     link((&mut old, NodeId::Relay(inner)), (&mut new, NodeId::Relay(root)));
     new.command(Require(release::TEST_RULES));
@@ -222,10 +222,10 @@ fn an_old_relay_stops_when_the_relay_above_it_has_finalized_and_gets_blocks() {
 #[test]
 fn a_host_that_missed_the_undoing_of_an_upgrade_stops_nobody_and_hears_of_the_restore() {
     let venue = Venue::new(false);
-    release::play_next(true);
+    release::play(release::Release::Next);
     let mut absent = venue.start(A);
     absent.command(Require(release::TEST_RULES));
-    release::play_next(false);
+    release::play(release::Release::This);
     let restore = Some(tidewater_config::Restore { epoch: Epoch(10), backup: "00000007".into() });
     let mut restored = End::new(&ClusterFile { restore, ..venue.file.clone() }, B);
     restored.command(Dial(A));

@@ -14,6 +14,7 @@ use tidewater_store::FakeDisk;
 use tidewater_types::dag::Replicas;
 use tidewater_types::epoch::{Greetings, Lineage};
 use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
+use tidewater_types::release::Release;
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
@@ -88,7 +89,7 @@ pub struct Node {
     pub is_retired: bool,
     /// It is a worker that the venue does not have just now, and nothing starts it.
     pub is_unlisted: bool,
-    /// The next release is installed, and whether it was when the node last started.
+    /// This release is installed in place of the last, and whether it was when the node last started.
     pub has_next: bool,
     pub runs_next: bool,
     /// It links only to releases that can run these.
@@ -113,7 +114,7 @@ pub fn all(scenario: &Scenario) -> Vec<Node> {
         .chain(gateways)
         .chain(followers)
         .chain(relays)
-        .map(|it| Node { has_next: scenario.upgrade == Some(Upgrade::Rolled), ..Node::new(it, shards) })
+        .map(|it| Node { has_next: scenario.upgrade != Some(Upgrade::Planned), ..Node::new(it, shards) })
         .collect()
 }
 
@@ -173,6 +174,10 @@ impl Node {
         }
     }
 
+    pub fn release(&self) -> Release {
+        if self.runs_next { Release::This } else { Release::Last }
+    }
+
     pub fn now(&self, now_us: Micros) -> Now {
         Now {
             mono_us: now_us.strict_add_signed(self.mono_offset_us),
@@ -191,7 +196,8 @@ impl Node {
         self.mono_offset_us =
             if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
         (self.runs_next, self.required) = (self.has_next, Rules::CURRENT);
-        release::play_next(self.runs_next);
+        release::play(self.release());
+        release::begin_unfinalized(scenario.upgrade.is_some());
         self.boot += 1;
         let (layout, disk) = (Layout { shards: self.shards, ..scenario.layout.clone() }, self.disk.handle());
         let incarnation = Incarnation(random.random_range(1..u64::MAX));

@@ -55,11 +55,11 @@ impl Profile {
     }
 }
 
-/// How far an upgrade to the stand-in for the next release has got, when a run begins.
+/// How far an upgrade from the stand-in for the last release has got, when a run begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Upgrade {
     Planned,
-    /// Every node runs it, and only `finalize` is left.
+    /// Every node runs this release, and only `finalize` is left.
     Rolled,
 }
 

@@ -193,7 +193,7 @@ impl<'a> World<'a> {
     fn handle(&mut self, index: Index, event: Event) -> Result<(), Failure> {
         let now_us = self.now_us();
         let node = &mut self.nodes[index];
-        release::play_next(node.runs_next);
+        release::play(node.release());
         match event {
             Event::Packet { from, session, packet } => self.receive(from, index, session, packet),
             Event::Wire(flow, step) => self.move_packets(flow, step),

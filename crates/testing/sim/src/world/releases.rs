@@ -2,7 +2,7 @@
 
 use tidewater_ordering::FinalizeError;
 use tidewater_types::dag::Replicas;
-use tidewater_types::release::{self, TEST_RULES};
+use tidewater_types::release;
 use tidewater_types::seal::Rules;
 use tidewater_types::{NodeId, REPLICAS};
 
@@ -23,7 +23,7 @@ impl World<'_> {
     }
 
     pub(super) fn shuts_out(&self, index: Index, peer: Index) -> bool {
-        self.nodes[index].required == TEST_RULES && !self.nodes[peer].runs_next
+        self.nodes[index].required == Rules::NEWEST && !self.nodes[peer].runs_next
     }
 
     /// Whether their releases let `a`, which dials, link to `b`. One that is shut out may stop.
@@ -65,9 +65,9 @@ impl World<'_> {
         let (now_us, mut answer) = (self.now_us(), Err(FinalizeError::NotLeading));
         for node in self.nodes[..REPLICAS].iter_mut().filter(|it| it.paused_until_us <= now_us) {
             let now = node.now(now_us);
+            release::play(node.release());
             if let Some(Program::Primary(primary)) = &mut node.program {
-                release::play_next(node.runs_next);
-                let its = primary.finalize(now.mono_us, TEST_RULES, without);
+                let its = primary.finalize(now.mono_us, Rules::NEWEST, without);
                 self.is_finalized |= its.is_ok();
                 answer = if node.id == NodeId::Primary(self.witness.proposing.leader) { its } else { answer };
             }
