@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 use std::thread::available_parallelism;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_bench::generator::{self, Job};
 use tidewater_bench::{Meter, Roster, Site, Slice, Start, conductor, local, parts, setup};
 use tidewater_check::{History, Report};
@@ -86,6 +86,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let start = || args.start.context("this step needs --start");
     match args.step {
         None => {
+            ensure!(
+                !workload.has_conditions || std::env::var_os("LOSSY_FOLDER").is_some(),
+                "{0} has [conditions], which take the kernel's help. Run `scripts/lossy.py BINARY {0}`",
+                args.file.display()
+            );
             let (history, keep) = (args.history.as_deref(), args.keep.as_deref());
             let run = local::Run { workload, history, keep, frugal: args.machine.frugal };
             return conclude(&args, &local::run(run)?.report);

@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The delays between regions: local, metro, continental or global
+    /// The delays between regions: local, metro, continental, global or lopsided
     #[arg(long, default_value_t)]
     topology: Topology,
     /// Where keys, data and logs go. The next run carries on from them

@@ -13,15 +13,17 @@ pub enum Topology {
     Metro,
     Continental,
     Global,
+    /// Four replicas are near each other, and the three of region 0 are far away.
+    Lopsided,
 }
 
 impl Topology {
-    pub const ALL: [Self; 4] = [Self::Local, Self::Metro, Self::Continental, Self::Global];
+    pub const ALL: [Self; 5] = [Self::Local, Self::Metro, Self::Continental, Self::Global, Self::Lopsided];
     /// The region of each replica. The loss of any one region leaves a quorum.
     pub const REGIONS: [u8; REPLICAS] = [0, 0, 0, 1, 1, 2, 2];
 
     pub fn name(self) -> &'static str {
-        ["local", "metro", "continental", "global"][self as usize]
+        ["local", "metro", "continental", "global", "lopsided"][self as usize]
     }
 
     /// As `round_trips_ms[a][b]` between regions `a` and `b`.
@@ -31,6 +33,7 @@ impl Topology {
             Self::Metro => (2.0, 2.0, 2.0),
             Self::Continental => (16.0, 20.0, 24.0),
             Self::Global => (70.0, 150.0, 220.0),
+            Self::Lopsided => (70.0, 70.0, 2.0),
         };
         vec![vec![0.0, ab, ac], vec![ab, 0.0, bc], vec![ac, bc, 0.0]]
     }

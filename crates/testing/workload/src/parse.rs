@@ -30,13 +30,14 @@ impl Workload {
         let source = Source { file, text };
         let document = source.parse()?;
         let root = Table::root(source, document.get_ref());
-        root.allow_only(&["name", "seed", "seconds", "venue", "group", "event"])?;
+        root.allow_only(&["name", "seed", "seconds", "venue", "conditions", "group", "event"])?;
         let venue_table = root.present("venue", root.table("venue")?)?;
         let mut workload = Self {
             name: root.need("name")?,
             seed: root.need_in("seed", 0..=u64::MAX)?,
             duration_us: from_seconds(root.need_in("seconds", 0.001..=MOST_SECONDS)?),
             venue: venue(venue_table)?,
+            has_conditions: root.table("conditions")?.map(check_conditions).transpose()?.is_some(),
             groups: Vec::new(),
             events: Vec::new(),
             text: text.into(),
@@ -102,6 +103,22 @@ fn venue(table: Table) -> Result<Venue> {
         relays: table.get("relays")?.unwrap_or(0),
         certify_first: table.get("certify_first")?.unwrap_or(false),
     })
+}
+
+fn check_conditions(table: Table) -> Result<()> {
+    let keys = ["loss_percent", "loss_between", "tcp", "link_mbit", "disk_mb", "disk_writes", "sync_ms"];
+    table.allow_only(&keys)?;
+    let is_lossy = table.get_in("loss_percent", 0.0..=50.0)?.is_some();
+    if let Some(regions) = table.get::<Vec<usize>>("loss_between")? {
+        let are_regions = regions.len() == 2 && regions.iter().all(|&region| region < REGIONS);
+        table.ensure(are_regions, "loss_between", "must be two of the regions 0, 1 and 2")?;
+        table.ensure(is_lossy, "loss_between", "needs a `loss_percent`")?;
+    }
+    table.get::<String>("tcp")?;
+    table.get_in("link_mbit", 1.0..=1e6)?;
+    table.get_in("disk_mb", 1.0..=1e6)?;
+    table.get_in("disk_writes", 1..=u32::MAX)?;
+    table.get_in("sync_ms", 0.0..=1e4).map(drop)
 }
 
 #[rustfmt::skip]

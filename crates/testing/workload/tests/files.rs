@@ -126,3 +126,20 @@ fn a_replica_has_one_worker_unless_the_file_says_otherwise_or_strikes_one() {
     assert_eq!(workers(&(BASE.to_owned() + &kill(1.0, "worker:0.0", ""))), 2);
     assert_eq!(workers(&BASE.replace("[venue]", "[venue]\nworkers = 2")), 2);
 }
+
+#[test]
+fn conditions_are_checked() {
+    let with = |keys: &str| format!("{BASE}[conditions]\n{keys}\n");
+    let text = with("loss_percent = 5\nloss_between = [0, 2]\nlink_mbit = 100\nsync_ms = 0.5");
+    assert!(Workload::parse("w.toml", &text).unwrap().has_conditions);
+    assert!(!Workload::parse("w.toml", BASE).unwrap().has_conditions);
+    for (keys, words) in [
+        ("loss = 1", "loss_percent"),
+        ("loss_percent = 101", "50"),
+        ("loss_between = [0, 1]", "needs a `loss_percent`"),
+        ("loss_percent = 1\nloss_between = [0, 3]", "two of the regions"),
+        ("disk_mb = 0", "disk_mb"),
+    ] {
+        assert!(error(&with(keys)).contains(words), "{}", error(&with(keys)));
+    }
+}
