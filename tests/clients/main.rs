@@ -4,6 +4,7 @@ mod admission;
 mod bad_input;
 mod binary;
 mod browser;
+mod chains;
 mod cli;
 mod customers;
 mod discarded;

@@ -48,3 +48,4 @@
 | After a failover, a read could be older than a margin feed's update | [read-older-than-a-margin-update](read-older-than-a-margin-update.md) |
 | A chain's cancel that was rejected as `Ambiguous` was called unknown | [ambiguous-chain-cancel-was-unknown](ambiguous-chain-cancel-was-unknown.md) |
 | Just after a failover, Python's refusal hid why a message was invalid | [refusal-hid-why-it-was-invalid](refusal-hid-why-it-was-invalid.md) |
+| Another client was told that a chain's cancel had run while an order rested | [half-done-cancel-had-run](half-done-cancel-had-run.md) |

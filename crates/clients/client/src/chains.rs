@@ -3,18 +3,18 @@
 //! A link waits for its predecessor's fate, since overtaking it would leave neither on the book. So the venue may
 //! never have heard of the link that a cancel names, while an earlier one rests. The cancel then takes those with it.
 
-use std::collections::hash_map::Entry;
+use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Action, Effect, Fate, Key, Outcome, Rejection, SenderId};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, Outcome, SenderId};
 use tokio::sync::watch;
 
 use crate::Failure;
 use crate::link::lock;
 
-/// How many failed links, and how many cancels of chains, are remembered. The oldest keys are forgotten first.
+/// How many failed links are remembered. The oldest keys are forgotten first.
 const MOST_KEPT: usize = 1 << 16;
 
 #[derive(Default)]
@@ -22,11 +22,18 @@ pub struct Chains {
     unsettled: HashMap<Key, Link>,
     /// The links that are not known to have replaced their order.
     failed: BTreeMap<Key, Failed>,
-    /// The fates of the cancels that had several parts. The venue knows only of the part that has the caller's key.
-    endings: BTreeMap<(Key, SenderId), Fate>,
+}
+
+/// What a cancel of a link needs to know of it.
+pub struct Facts {
+    pub sender: SenderId,
+    /// Set if only its fills can make it smaller.
+    pub account: Option<AccountId>,
+    pub outcome: OnceLock<Outcome>,
 }
 
 struct Link {
+    facts: Arc<Facts>,
     predecessor: Option<Key>,
     /// Its key may have been sent before this client had it.
     is_resent: bool,
@@ -38,6 +45,7 @@ struct Link {
 
 /// A failed link can be sent again, so what may rest before it is worked out only when it is cancelled.
 struct Failed {
+    facts: Arc<Facts>,
     predecessor: Key,
     /// The order before its run of failed links, which must outlast the memory of those.
     root: Key,
@@ -67,15 +75,15 @@ impl Placed {
 pub struct Announced<'a>(&'a Mutex<Chains>, Key);
 
 impl<'a> Announced<'a> {
-    pub fn new(chains: &'a Mutex<Chains>, key: Key, predecessor: Key, is_resent: bool) -> Self {
-        lock(chains).add(key, Some(predecessor), is_resent);
-        Self(chains, key)
+    pub fn new(chains: &'a Mutex<Chains>, name: OrderRef, action: &Action, is_resent: bool) -> Self {
+        lock(chains).add(name, action, is_resent);
+        Self(chains, name.key)
     }
 }
 
 impl Drop for Announced<'_> {
     fn drop(&mut self) {
-        lock(self.0).settle(self.1, Placed::No);
+        lock(self.0).settle(self.1, Placed::No, None);
     }
 }
 
@@ -99,7 +107,26 @@ pub struct Turn {
 pub struct Earlier {
     /// The orders that may rest or be on their way.
     pub orders: Vec<OrderRef>,
+    /// The links that the cancel names, and that have such orders.
+    pub links: Vec<Named>,
     held: Vec<watch::Sender<Stage>>,
+}
+
+pub struct Named {
+    pub facts: Arc<Facts>,
+    pub may_be_live: bool,
+    /// The order that the canceller's own chain began with, whose sender is not known.
+    root: Option<Key>,
+}
+
+impl Earlier {
+    /// The orders that may be an agent's, unless their chain is known to have replaced them.
+    pub fn maybe_agents(&self) -> impl Iterator<Item = Key> {
+        let is_placed = |it: &Named| {
+            matches!(it.facts.outcome.get(), Some(Outcome { effect: Effect::Placed { .. }, .. }))
+        };
+        self.links.iter().filter(move |it| !is_placed(it)).filter_map(|it| it.root)
+    }
 }
 
 /// Returns whether it was at `from`.
@@ -141,31 +168,21 @@ pub fn cancelled(sender: SenderId, action: &Action) -> impl Iterator<Item = Orde
     one.into_iter().chain(many.iter().copied())
 }
 
-/// How the sender cancels that order.
-pub fn cancel_of(sender: SenderId, name: OrderRef) -> Action {
-    if name.sender == sender {
-        Action::Cancel { order: name.key }
-    } else {
-        Action::CancelMany { orders: vec![name] }
-    }
-}
-
-/// Whether the order of a cancel with this outcome can no longer rest.
-pub fn is_gone(outcome: &Outcome) -> bool {
-    match outcome.effect {
-        Effect::Rejected(why) => why == Rejection::OrderGone,
-        Effect::Unknown(_) => false,
-        _ => true,
-    }
-}
-
 impl Chains {
     /// An order is about to be sent. Returns what it must wait for, if anything.
-    pub fn add(&mut self, key: Key, predecessor: Option<Key>, is_resent: bool) -> Option<Turn> {
+    pub fn add(
+        &mut self,
+        OrderRef { sender, key }: OrderRef,
+        action: &Action,
+        is_resent: bool,
+    ) -> Option<Turn> {
+        let predecessor = action.predecessor().map(|old| old.key());
         let before = predecessor.and_then(|old| self.unsettled.get(&old)).map(|link| link.stage.subscribe());
         let link = self.unsettled.entry(key).or_insert_with(|| {
             let stage = watch::Sender::new(if before.is_some() { Stage::Waiting } else { Stage::Free });
-            Link { predecessor, is_resent, stage, submissions: 0, placed: Placed::No }
+            let account = action.order().filter(|it| !it.reduce_only).map(|it| it.account);
+            let facts = Arc::new(Facts { sender, account, outcome: OnceLock::new() });
+            Link { facts, predecessor, is_resent, stage, submissions: 0, placed: Placed::No }
         });
         link.submissions += 1;
         let must_wait = *link.stage.borrow() != Stage::Free;
@@ -173,9 +190,10 @@ impl Chains {
     }
 
     /// One submission of `key` has its fate.
-    pub fn settle(&mut self, key: Key, placed: Placed) {
-        let Entry::Occupied(mut entry) = self.unsettled.entry(key) else { return };
+    pub fn settle(&mut self, key: Key, placed: Placed, outcome: Option<Outcome>) {
+        let Occupied(mut entry) = self.unsettled.entry(key) else { return };
         let link = entry.get_mut();
+        _ = outcome.map(|it| link.facts.outcome.set(it));
         (link.submissions, link.placed) = (link.submissions - 1, link.placed.max(placed));
         if link.submissions > 0 {
             return;
@@ -187,7 +205,10 @@ impl Chains {
         if link.placed != Placed::Yes {
             let root = self.failed.get(&predecessor).map_or(predecessor, |it| it.root);
             let may_rest = link.placed == Placed::Perhaps || former.is_some_and(|it| it.may_rest);
-            remember(&mut self.failed, key, Failed { predecessor, root, may_rest });
+            self.failed.insert(key, Failed { facts: link.facts, predecessor, root, may_rest });
+            if self.failed.len() > MOST_KEPT {
+                self.failed.pop_first();
+            }
         }
     }
 
@@ -201,45 +222,44 @@ impl Chains {
         std::iter::successors(Some(key), before).take_while(move |&key| visited.insert(key))
     }
 
+    fn may_be_live(&self, key: &Key) -> bool {
+        match self.unsettled.get(key) {
+            Some(link) => link.is_resent || *link.stage.borrow() == Stage::Free,
+            None => self.failed.get(key).is_none_or(|it| it.may_rest),
+        }
+    }
+
+    fn facts(&self, key: &Key) -> Option<&Arc<Facts>> {
+        self.unsettled.get(key).map(|it| &it.facts).or_else(|| self.failed.get(key).map(|it| &it.facts))
+    }
+
     /// What may rest or be on its way, of the orders before `newest`.
     fn live_before(&self, newest: Key) -> Vec<Key> {
         let chain: Vec<Key> = self.back_from(newest).collect();
-        let may_be_live = |key: &Key| match self.unsettled.get(key) {
-            Some(link) => link.is_resent || *link.stage.borrow() == Stage::Free,
-            None => self.failed.get(key).is_none_or(|it| it.may_rest),
-        };
         let root = chain.iter().rev().find_map(|key| self.failed.get(key)).map(|it| it.root);
-        chain[1..].iter().copied().filter(may_be_live).chain(root.filter(|it| !chain.contains(it))).collect()
+        let live = chain[1..].iter().copied().filter(|key| self.may_be_live(key));
+        live.chain(root.filter(|it| !chain.contains(it))).collect()
     }
 
-    /// A cancel names these orders. Holds the unsent links of their chains, and says what else to cancel.
-    pub fn cancel(&self, named: impl Iterator<Item = OrderRef>) -> Earlier {
+    /// Holds the unsent links of the chains that this message cancels, and says what else to cancel.
+    pub fn cancel(&self, Entry { sender: canceller, action, .. }: &Entry) -> Earlier {
         let mut earlier = Earlier::default();
-        let is_link =
-            |it: &OrderRef| self.unsettled.contains_key(&it.key) || self.failed.contains_key(&it.key);
-        for OrderRef { sender, key } in named.filter(is_link) {
-            earlier.orders.extend(self.live_before(key).into_iter().map(|key| OrderRef { sender, key }));
+        for name @ OrderRef { key, .. } in cancelled(*canceller, action) {
+            let Some(facts) = self.facts(&key) else { continue };
             let links = self.back_from(key).filter_map(|key| Some(&self.unsettled.get(&key)?.stage));
             earlier.held.extend(links.filter(|stage| advance(stage, Stage::Waiting, Stage::Held)).cloned());
+            let before = self.live_before(key);
+            if before.is_empty() {
+                continue;
+            }
+            // A plain cancel does not say whose order it is.
+            let sender = if matches!(action, Action::Cancel { .. }) { facts.sender } else { name.sender };
+            let sender_of = |key: &Key| self.facts(key).map_or(sender, |it| it.sender);
+            earlier.orders.extend(before.iter().map(|&key| OrderRef { sender: sender_of(&key), key }));
+            earlier.orders.extend((sender != name.sender).then_some(OrderRef { sender, key }));
+            let root = before.into_iter().find(|it| sender == *canceller && self.facts(it).is_none());
+            earlier.links.push(Named { facts: facts.clone(), may_be_live: self.may_be_live(&key), root });
         }
         earlier
-    }
-
-    pub fn note_ending(&mut self, cancel: OrderRef, fate: Option<Fate>) {
-        match fate {
-            Some(fate) => remember(&mut self.endings, (cancel.key, cancel.sender), fate),
-            None => _ = self.endings.remove(&(cancel.key, cancel.sender)),
-        }
-    }
-
-    pub fn ending(&self, cancel: OrderRef) -> Option<Fate> {
-        self.endings.get(&(cancel.key, cancel.sender)).copied()
-    }
-}
-
-fn remember<K: Ord, V>(kept: &mut BTreeMap<K, V>, key: K, value: V) {
-    kept.insert(key, value);
-    if kept.len() > MOST_KEPT {
-        kept.pop_first();
     }
 }

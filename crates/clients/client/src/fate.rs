@@ -250,7 +250,7 @@ impl Tracker {
     async fn look_up(&self) -> Result<Outcome, Failure> {
         let mut backoff = Backoff::new();
         loop {
-            match self.sender.look_up(self.entry.key).await {
+            match self.sender.fate(self.entry.key).await {
                 Ok(Fate::Ran { content, .. } | Fate::Committed { content })
                     if content != self.entry.action.fingerprint() =>
                 {

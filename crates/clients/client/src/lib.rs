@@ -6,12 +6,12 @@
 
 mod asking;
 mod backoff;
+mod chain_cancel;
 mod chains;
 mod client;
 mod clock;
 mod connection;
 mod disconnect;
-mod ending;
 mod error;
 mod fate;
 mod keeper;

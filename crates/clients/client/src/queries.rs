@@ -1,7 +1,7 @@
 //! Questions to the venue, asked again until some gateway answers.
 
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
-use tidewater_types::block::{Block, BlockHeader, Fill, OrderRef};
+use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::detail::Detail;
 use tidewater_types::fees::FeeRates;
 use tidewater_types::label::LabelledOrder;
@@ -16,7 +16,6 @@ use tidewater_types::stops::WaitingStop;
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Class, Fate, Height, Key, MarketId};
 
-use crate::link::lock;
 use crate::{Error, Sender};
 
 /// Asks a query, and takes the value out of the one kind of answer that fits it.
@@ -32,17 +31,8 @@ macro_rules! ask {
 pub(crate) use ask;
 
 impl Sender {
-    /// What the venue knows of one of this sender's keys. This client's cancel of a chain is `Committed` while an earlier
-    /// order is still being cancelled, and `TooOld` if that had to be given up.
+    /// What the venue knows of one of this sender's keys. The cancel of a chain shows as the `CancelMany` that was sent.
     pub async fn fate(&self, key: Key) -> Result<Fate, Error> {
-        let ending = lock(&self.client().shared.chains).ending(OrderRef { sender: self.id(), key });
-        match ending {
-            Some(fate) => Ok(fate),
-            None => self.look_up(key).await,
-        }
-    }
-
-    pub(crate) async fn look_up(&self, key: Key) -> Result<Fate, Error> {
         ask!(self, Query::Fate { key }, Answer::Fate(fate) => fate)
     }
 

@@ -6,14 +6,15 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
+use tidewater_types::block::OrderRef;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::chain_cancel::cancel_chains;
 use crate::chains::{Announced, Placed, cancelled};
 use crate::disconnect::{Switch, may_rest};
-use crate::ending::end_chains;
 use crate::fate::{Explained, Tracker};
 use crate::link::lock;
 use crate::{Client, Failure};
@@ -99,9 +100,9 @@ impl Sender {
     }
 
     async fn start(&self, key: Option<Key>, is_resent: bool, action: Action) -> Pending {
-        let (shared, old) = (self.client.shared.clone(), action.predecessor().map(|old| old.key()));
-        let _announced =
-            key.zip(old).map(|(key, old)| Announced::new(&self.client.shared.chains, key, old, is_resent));
+        let (shared, name) = (self.client.shared.clone(), |key| OrderRef { sender: self.id(), key });
+        let announce = |key| Announced::new(&self.client.shared.chains, name(key), &action, is_resent);
+        let _announced = key.filter(|_| action.predecessor().is_some()).map(announce);
         let window = action.class().map_or(Class::ALL.len(), |class| class as usize);
         let room = shared.windows[window].clone().acquire_owned().await;
         // The key is made after the wait, which would otherwise use up its lifetime.
@@ -110,15 +111,15 @@ impl Sender {
         let key = covered.as_ref().map_or_else(|_| any_key(), |&key| key);
         let is_stop = action.stop().is_some();
         let is_order = action.order().is_some() || is_stop;
+        let entry = Entry { sender: self.id(), key, action };
         let (turn, earlier) = {
             let mut chains = lock(&shared.chains);
-            let turn = if is_order { chains.add(key, old, is_resent) } else { None };
-            (turn, chains.cancel(cancelled(self.id(), &action)))
+            let turn = if is_order { chains.add(name(key), &entry.action, is_resent) } else { None };
+            (turn, chains.cancel(&entry))
         };
-        let entry = Entry { sender: self.id(), key, action };
-        if !earlier.orders.is_empty() {
-            let ending = end_chains(self, entry, is_resent, earlier);
-            return Pending { key, task: tokio::spawn(ending.inspect(move |_| drop(room))) };
+        if !earlier.orders.is_empty() || is_resent && cancelled(self.id(), &entry.action).next().is_some() {
+            let cancel = cancel_chains(self, entry, is_resent, earlier);
+            return Pending { key, task: tokio::spawn(cancel.inspect(move |_| drop(room))) };
         }
         let tracker = Tracker::new(self.clone(), entry, is_resent, turn);
         let tracker = match covered {
@@ -130,8 +131,8 @@ impl Sender {
             let fate = tracker.settle().await;
             drop(earlier);
             if is_order {
-                lock(&shared.chains)
-                    .settle(key, Placed::by(fate.as_ref().map(|(outcome, _)| outcome), is_stop));
+                let outcome = fate.as_ref().map(|(outcome, _)| outcome);
+                lock(&shared.chains).settle(key, Placed::by(outcome, is_stop), outcome.ok().copied());
             }
             fate
         });

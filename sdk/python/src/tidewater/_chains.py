@@ -8,28 +8,29 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 from uuid import UUID
 
 from .actions import Action, Amend, Cancel, CancelMany, OrderName, Place, Replace
 from .errors import Failure, FateUnknown, KeyReused
-from .outcomes import Done, Fate, Outcome, Placed, Rejected, Unknown
+from .outcomes import Done, Outcome, Placed, Unknown
 
-# How many failed links, and how many cancels of chains, are remembered. The oldest are forgotten first.
+# How many failed links are remembered. The oldest are forgotten first.
 _MOST_KEPT = 1 << 16
-
-K = TypeVar("K")
-V = TypeVar("V")
 
 
 @dataclass(slots=True)
 class ChainLink:
+    sender: int
+    account: int | None
+    """Set if only its fills can make it smaller."""
     predecessor: UUID | None
     is_resent: bool
     """Its key may have been sent before this client had it."""
     is_stop: bool
     submissions: int = 0
     """How many of its key have no fate yet."""
+    outcome: Outcome | None = None
     is_placed: bool = False
     may_rest: bool = False
     successors: list["ChainLink"] = field(default_factory=list)
@@ -53,16 +54,38 @@ class ChainLink:
 class _Failed(NamedTuple):
     """A failed link can be sent again, so what may rest before it is worked out only when it is cancelled."""
 
+    link: ChainLink
     predecessor: UUID
     root: UUID
     """The order before its run of failed links, which must outlast the memory of those."""
     may_rest: bool
 
 
-def _remember(kept: OrderedDict[K, V], key: K, value: V) -> None:
-    kept[key] = value
-    if len(kept) > _MOST_KEPT:
-        kept.popitem(last=False)
+class Named(NamedTuple):
+    """A link that a cancel names, and that has earlier orders."""
+
+    link: ChainLink
+    may_be_live: bool
+    root: UUID | None
+    """The order that the canceller's own chain began with, whose sender is not known."""
+
+
+class Earlier(NamedTuple):
+    """What must go with a cancel."""
+
+    orders: list[OrderName]
+    """Those that may rest or be on their way."""
+    links: list[Named]
+    held: list[ChainLink]
+
+    def maybe_agents(self) -> list[UUID]:
+        """The orders that may be an agent's, unless their chain is known to have replaced them."""
+        return [it.root for it in self.links if it.root and not it.link.is_placed]
+
+    def release(self) -> None:
+        """Lets the held links go, for the engine to reject."""
+        for link in self.held:
+            link.release()
 
 
 def cancelled(sender: int, action: Action) -> list[OrderName]:
@@ -72,20 +95,8 @@ def cancelled(sender: int, action: Action) -> list[OrderName]:
     return [OrderName(sender, action.order)] if isinstance(action, Cancel) else []
 
 
-def cancel_of(sender: int, name: OrderName) -> Action:
-    """How the sender cancels that order."""
-    return Cancel(name.key) if name.sender == sender else CancelMany([name])
-
-
 def _is_unclear(fate: Outcome | Failure) -> bool:
     return isinstance(fate.effect, Unknown) if isinstance(fate, Outcome) else isinstance(fate, FateUnknown)
-
-
-def is_gone(fate: Outcome | Failure) -> bool:
-    """Whether the order of a cancel with this fate can no longer rest."""
-    if _is_unclear(fate) or isinstance(fate, Failure):
-        return False
-    return not isinstance(fate.effect, Rejected) or fate.effect.reason == "order_gone"
 
 
 class Chains:
@@ -93,14 +104,15 @@ class Chains:
         self._unsettled: dict[UUID, ChainLink] = {}
         self._failed: OrderedDict[UUID, _Failed] = OrderedDict()
         """The links that are not known to have replaced their order."""
-        self._endings: OrderedDict[tuple[int, UUID], Fate | None] = OrderedDict()
-        """The fates of the cancels that had several parts. The venue knows only of the caller's part."""
 
-    def add(self, key: UUID, action: Place | Replace | Amend, is_resent: bool) -> asyncio.Event | None:
+    def add(
+        self, sender: int, key: UUID, action: Place | Replace | Amend, is_resent: bool
+    ) -> asyncio.Event | None:
         """An order is being submitted. Returns what it must wait for, if anything."""
         if (link := self._unsettled.get(key)) is None:
             old = None if isinstance(action, Place) else action.old
-            link = ChainLink(old, is_resent, bool(action.order.trigger))
+            account = None if action.order.reduce_only else action.order.account
+            link = ChainLink(sender, account, old, is_resent, bool(action.order.trigger))
             if old and (before := self._unsettled.get(old)):
                 link.turn = asyncio.Event()
                 before.successors.append(link)
@@ -111,6 +123,8 @@ class Chains:
     def settle(self, key: UUID, fate: Outcome | Failure | None) -> None:
         """One submission of `key` has its fate, or has ended with nothing sent."""
         link = self._unsettled[key]
+        if isinstance(fate, Outcome):
+            link.outcome = fate
         if isinstance(fate, Outcome) and isinstance(fate.effect, Done if link.is_stop else Placed):
             link.is_placed = True
         elif fate is not None and (_is_unclear(fate) or isinstance(fate, KeyReused)):
@@ -121,31 +135,39 @@ class Chains:
         del self._unsettled[key]
         for successor in link.successors:
             successor.follow()
+        link.successors.clear()
         if old := link.predecessor:
             former, before = self._failed.pop(key, None), self._failed.get(old)
             if not link.is_placed:
                 may_rest = link.may_rest or (former is not None and former.may_rest)
-                _remember(self._failed, key, _Failed(old, before.root if before else old, may_rest))
+                self._failed[key] = _Failed(link, old, before.root if before else old, may_rest)
+                if len(self._failed) > _MOST_KEPT:
+                    self._failed.popitem(last=False)
 
-    def cancel(self, named: list[OrderName]) -> tuple[list[OrderName], list[ChainLink]]:
-        """What else to cancel with these orders, and the unsent links that are held until that is done."""
-        orders: list[OrderName] = []
-        held: list[ChainLink] = []
-        for name in named:
-            if name.key in self._unsettled or name.key in self._failed:
-                chain = list(self._back_from(name.key))
-                orders += [OrderName(name.sender, order) for order in self._live_before(chain)]
-                for link in map(self._unsettled.get, chain):
-                    if link and link.is_waiting() and not link.is_held:
-                        link.is_held = True
-                        held.append(link)
-        return orders, held
+    def cancel(self, canceller: int, action: Cancel | CancelMany) -> Earlier:
+        """Holds the unsent links of the chains that `action` cancels, and says what else to cancel."""
+        earlier = Earlier([], [], [])
+        for name in cancelled(canceller, action):
+            if (named := self._link(name.key)) is None:
+                continue
+            chain = list(self._back_from(name.key))
+            for link in map(self._unsettled.get, chain):
+                if link and link.is_waiting() and not link.is_held:
+                    link.is_held = True
+                    earlier.held.append(link)
+            if not (before := [(key, self._link(key)) for key in self._live_before(chain)]):
+                continue
+            # A plain cancel does not say whose order it is.
+            sender = named.sender if isinstance(action, Cancel) else name.sender
+            earlier.orders.extend(OrderName(link.sender if link else sender, key) for key, link in before)
+            if sender != name.sender:
+                earlier.orders.append(OrderName(sender, name.key))
+            root = next((key for key, link in before if link is None and sender == canceller), None)
+            earlier.links.append(Named(named, self._may_be_live(name.key), root))
+        return earlier
 
-    def note_ending(self, sender: int, key: UUID, fate: Fate | None) -> None:
-        _remember(self._endings, (sender, key), fate)
-
-    def ending(self, sender: int, key: UUID) -> Fate | None:
-        return self._endings.get((sender, key))
+    def _link(self, key: UUID) -> ChainLink | None:
+        return self._unsettled.get(key) or (self._failed[key].link if key in self._failed else None)
 
     def _live_before(self, chain: list[UUID]) -> list[UUID]:
         """What may rest or be on its way, of the orders before a chain's newest."""

@@ -104,13 +104,15 @@ class Tracker:
         self._priced = tuple(action.prices) if isinstance(action, Prices) else ()
         self._is_ladder = isinstance(action, Quote)
         old = action.old if isinstance(action, (Replace, Amend)) else None
-        self.cancels = cancelled(reader.id, action)
-        self._removes = [old] if old else [it.key for it in self.cancels if it.sender == reader.id]
+        cancels = cancelled(reader.id, action)
+        self._removes = [old] if old else [it.key for it in cancels if it.sender == reader.id]
         self._removes_all = isinstance(action, CancelAll) and action == CancelAll()
         self._doubted: tuple[Connection, float] | None = None
         """The gateway that called the last copy in doubt, and when."""
         self._key_was_used = used_key is not None
         self._in_doubt = self._key_was_used
+        self.looked_up: Ran | None = None
+        """What a used key did, if that had to be asked."""
         self._last_refusal = _NEVER_SENT
         self._loop = asyncio.get_running_loop()
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
@@ -118,7 +120,7 @@ class Tracker:
         self._is_order = False
         if isinstance(action, (Place, Replace, Amend)):
             self._is_order = True
-            self._turn = shared.chains.add(self.key, action, self._key_was_used)
+            self._turn = shared.chains.add(reader.id, self.key, action, self._key_was_used)
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
         self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
@@ -317,10 +319,11 @@ class Tracker:
         backoff = Backoff()
         while True:
             try:
-                match await self._reader._look_up(self.key):
+                match await self._reader.fate(self.key):
                     case Ran(outcome) if not self._key_was_used:
                         return outcome
-                    case Ran():
+                    case Ran() as ran:
+                        self.looked_up = ran
                         if fate := await self._compare_content():
                             return fate
                     case NeverRan():

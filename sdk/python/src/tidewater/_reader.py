@@ -34,10 +34,7 @@ class Reader:
         self._queries = queries
 
     async def fate(self, key: UUID) -> Fate:
-        """What the venue knows of one of this sender's keys."""
-        return await self._look_up(key)
-
-    async def _look_up(self, key: UUID) -> Fate:
+        """What the venue knows of one of this sender's keys. The cancel of a chain shows as `Swept`."""
         return _present((await self._ask("fate", key=key)).fate)
 
     async def details(self, key: UUID) -> Details:

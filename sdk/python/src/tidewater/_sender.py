@@ -7,15 +7,15 @@ from functools import partial
 from typing import Any
 from uuid import UUID
 
+from ._chain_cancel import ChainCancel
 from ._connection import Connection
 from ._disconnect import Switch, may_rest
-from ._ending import Ending
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, Amend, DeadMan, Replace, traffic_class
-from .errors import Failure, Refused, Unreachable
-from .outcomes import Fate, Outcome, Problem
+from .actions import Action, Amend, Cancel, CancelMany, DeadMan, Replace, traffic_class
+from .errors import Failure, FateUnknown, Refused, Unreachable
+from .outcomes import Outcome, Problem
 
 _SENT_TOGETHER = 128
 _NOT_COVERED = Problem("unavailable", "the venue has not confirmed the switch that cancels on disconnect")
@@ -84,7 +84,7 @@ class Sender(Reader):
         if key is None or not isinstance(action, Replace | Amend):
             return await self._start(action, key)
         # A caller that chose the key can cancel it while it waits.
-        self._shared.chains.add(key, action, is_resent=True)
+        self._shared.chains.add(self.id, key, action, is_resent=True)
         try:
             return await self._start(action, key)
         finally:
@@ -94,6 +94,10 @@ class Sender(Reader):
         window = self._shared.windows[traffic_class(action)]
         await window.acquire()
         try:
+            if isinstance(action, Cancel | CancelMany) and (
+                chains := self._cancel_chains(action, key, window)
+            ):
+                return chains
             # The key is made after the wait, which would otherwise use up its lifetime.
             covered = await self._covered_key(key) if self._switch and may_rest(action) else None
             fresh, withheld = (None, covered) if isinstance(covered, Problem) else (covered, None)
@@ -103,24 +107,55 @@ class Sender(Reader):
         except BaseException:
             window.release()
             raise
-        earlier, held = self._shared.chains.cancel(tracker.cancels)
-        if not earlier and not held:
-            return Pending(tracker.key, tracker.fate)
-        ending = Ending(self._link, self._shared, self.id, self._send, action, tracker, earlier, held)
-        return Pending(tracker.key, ending.fate)
+        return Pending(tracker.key, tracker.fate)
+
+    def _cancel_chains(
+        self, action: Cancel | CancelMany, used_key: UUID | None, window: asyncio.Semaphore
+    ) -> Pending | None:
+        """`None` if it can go as any other message."""
+        earlier = self._shared.chains.cancel(self.id, action)
+        if not (earlier.orders or earlier.held or used_key):
+            return None
+        key = used_key or self._link.clock.fresh_key()
+        fate: asyncio.Future[Outcome | Failure] = asyncio.get_running_loop().create_future()
+
+        def ended(task: asyncio.Task[Outcome | Failure]) -> None:
+            self._shared.tasks.discard(task)
+            window.release()
+            earlier.release()
+            fate.set_result(FateUnknown(key) if task.cancelled() else task.result())
+
+        try:
+            cancel = ChainCancel(self, self._send, action, key, used_key is not None, earlier)
+        except BaseException:
+            earlier.release()
+            raise
+        self._shared.tasks.add(task := asyncio.create_task(cancel.settle()))
+        task.add_done_callback(ended)
+        return Pending(key, fate)
 
     def _send(
-        self, action: Action, key: UUID | None, via: Connection | None = None, worth_s: float | None = None
+        self,
+        action: Action,
+        key: UUID | None,
+        via: Connection | None = None,
+        worth_s: float | None = None,
+        *,
+        is_resent: bool = False,
     ) -> Tracker:
         """Sends a message of the client's own, which waits for no window."""
+        used = key if is_resent else None
         return Tracker(
-            self._link, self, self._shared, self._pauses, action, fresh_key=key, via=via, worth_s=worth_s
+            self._link,
+            self,
+            self._shared,
+            self._pauses,
+            action,
+            used,
+            fresh_key=key,
+            via=via,
+            worth_s=worth_s,
         )
-
-    async def fate(self, key: UUID) -> Fate:
-        """What the venue knows of one of this sender's keys. This client's cancel of a chain is `Committed`
-        while an earlier order is still being cancelled, and `TooOld` if that had to be given up."""
-        return self._shared.chains.ending(self.id, key) or await self._look_up(key)
 
     async def cancel_on_disconnect(self, timeout_s: float) -> None:
         """Has the venue cancel this sender's orders once it has not heard from this client for so long:

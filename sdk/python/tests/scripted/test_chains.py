@@ -6,26 +6,21 @@ from pathlib import Path
 from uuid import UUID
 
 import pytest
-from gateway import Json, Peer, Venue, two_gateways
+from gateway import Json, Peer, two_gateways
 
 import tidewater as tw
+from tidewater.actions import OrderName
 
 RAN: Json = {"type": "outcome", "outcome": {"height": 101, "effect": {"type": "done"}}}
 REFUSED: Json = {"type": "refused", "error": {"code": "invalid", "message": "no"}}
-AMBIGUOUS: Json = {
-    "type": "outcome",
-    "outcome": {"height": 101, "effect": {"type": "rejected", "reason": "ambiguous", "message": "which?"}},
-}
-THROTTLE: Json = {"class": "cancel", "rate_per_s": 1, "retry_after_ms": 2_500}
-THROTTLED: Json = {"type": "refused", "error": {"code": "throttled", "message": "no", "throttle": THROTTLE}}
 IN_DOUBT: Json = {"type": "in_doubt"}
-NOT_NOW: Json = {"type": "refused", "error": {"code": "key_in_future", "message": "no"}}
 PLACED: Json = {
     "type": "outcome",
     "outcome": {"height": 101, "effect": {"type": "placed", "market": "A", "filled": "0", "resting": "1"}},
 }
 BID = tw.Order(0, "A", "buy", Decimal(1), Decimal(1))
 RESTING = UUID(int=7)
+STOPPED_EARLY = tw.outcomes.Cancelled(None, Decimal(0))
 
 
 async def chain_of_three(sender: tw.Sender) -> list[tw.Pending]:
@@ -58,84 +53,59 @@ async def test_a_replace_never_overtakes_its_order_at_another_gateway(tmp_path: 
         assert gateways == {0, 1}
 
 
-@pytest.mark.parametrize(("verdict", "expected"), [(RAN, tw.Outcome), (AMBIGUOUS, tw.FateUnknown)])
-async def test_an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_told_so(
-    tmp_path: Path, verdict: Json, expected: type
+def naming(sender: tw.Sender, *keys: UUID) -> Json:
+    return {"type": "cancel_many", "orders": [{"sender": sender.id, "key": str(key)} for key in keys]}
+
+
+def ran(kind: str, height: int = 101, **fields: object) -> Json:
+    return {"type": "outcome", "outcome": {"height": height, "effect": {"type": kind, **fields}}}
+
+
+@pytest.mark.parametrize("is_plain", [False, True])
+async def test_an_owner_cancels_its_agents_chain_under_the_agents_number(
+    tmp_path: Path, is_plain: bool
 ) -> None:
     async with two_gateways(tmp_path) as venue:
         (agent, peer), key = await venue.login_alone(), tw.SigningKey.generate()
         venue.crowd.append(key.public_key)
         owner = await venue.client.login(key)
         first, _, third = await chain_of_three(agent)
-        cancel = await owner.submit(tw.CancelMany([tw.actions.OrderName(agent.id, third.key)]))
+        many = tw.CancelMany([OrderName(agent.id, third.key)])
+        cancel = await owner.submit(tw.Cancel(third.key) if is_plain else many)
         assert (await peer.request("submit"))["key"] == str(first.key)
-        assert (await peer.judge(RAN))["key"] == str(cancel.key)
-        earlier = await asyncio.wait_for(peer.judge(verdict), 50)
-        assert earlier["action"]["orders"] == [{"sender": agent.id, "key": str(first.key)}]
-        assert type(await cancel.fate()) is expected
+        sent = await peer.judge(ran("swept", orders=1))
+        assert (sent["sender"], sent["key"]) == (owner.id, str(cancel.key))
+        assert sent["action"]["orders"][:2] == naming(agent, first.key, third.key)["orders"]
+        assert (await cancel).effect == (STOPPED_EARLY if is_plain else tw.outcomes.Swept(1))
 
 
-async def test_a_cancel_of_a_chain_that_is_itself_ambiguous_says_so(tmp_path: Path) -> None:
-    async with two_gateways(tmp_path) as venue:
-        sender, peer = await venue.login_alone()
-        _, _, third = await chain_of_three(sender)
-        cancel = await sender.submit(tw.Cancel(third.key))
-        await peer.request("submit")
-        for _ in range(2):
-            await peer.judge(AMBIGUOUS)
-        effect = (await cancel).effect
-        assert isinstance(effect, tw.outcomes.Rejected)
-        assert effect.reason == "ambiguous"
-
-
-async def test_a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent(tmp_path: Path) -> None:
+async def test_a_chains_cancel_is_one_message_under_the_callers_key(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, peer = await venue.login_alone()
         first, _, third = await chain_of_three(sender)
         cancel = await sender.submit(tw.Cancel(third.key))
-        assert [(await peer.judge(RAN))["key"] for _ in range(2)] == [str(first.key), str(cancel.key)]
-        # No link goes out while this one is in doubt.
-        for verdict in (IN_DOUBT, RAN):
-            assert (await peer.judge(verdict))["action"] == {"type": "cancel", "order": str(first.key)}
-        assert (await cancel).height == 101
+        assert (await peer.judge(RAN))["key"] == str(first.key)
+        # No link goes out while it is in doubt.
+        for verdict in (IN_DOUBT, ran("swept", orders=1)):
+            sent = await peer.judge(verdict)
+            assert (sent["key"], sent["action"]) == (str(cancel.key), naming(sender, first.key, third.key))
+        assert (await cancel).effect == STOPPED_EARLY
 
 
-async def test_a_cancel_is_not_done_while_an_order_of_its_chain_may_rest(tmp_path: Path) -> None:
+async def assert_cancel_takes(sender: tw.Sender, peer: Peer, named: UUID, earlier: UUID) -> None:
+    await sender.submit(tw.Cancel(named))
+    action = (await peer.request("submit"))["action"]
+    assert action in (naming(sender, earlier, named), naming(sender, earlier, RESTING, named))
+
+
+async def test_a_cancel_takes_an_order_that_its_chain_failed_to_replace(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         sender, peer = await venue.login_alone()
         first, _, third = await chain_of_three(sender)
         for verdict in (RAN, REFUSED, RAN):
             await peer.judge(verdict)
         await third
-        cancel = await sender.submit(tw.Cancel(third.key))
-        await peer.judge(RAN)
-        assert (await asyncio.wait_for(peer.judge(REFUSED), 50))["action"]["order"] == str(first.key)
-        assert isinstance(await cancel.fate(), tw.FateUnknown)
-
-
-@pytest.mark.parametrize("failure", [THROTTLED, {"type": "expired"}])
-async def test_a_cancel_outlasts_the_failure_of_an_earlier_orders_cancel(
-    tmp_path: Path, failure: Json
-) -> None:
-    async with two_gateways(tmp_path) as venue:
-        sender, peer = await venue.login(gateways=venue.options.gateways[:1], retry_for_s=2)
-        first, _, third = await chain_of_three(sender)
-        cancel = await sender.submit(tw.Cancel(third.key))
-        await peer.request("submit")
-        await peer.judge(RAN)
-        failed = await peer.judge(failure)
-        async with asyncio.timeout(20):
-            # No link goes out meanwhile.
-            again = await peer.judge(RAN)
-        assert (again["action"], again["key"] != failed["key"]) == (failed["action"], True)
-        assert failed["action"] == {"type": "cancel", "order": str(first.key)}
-        assert (await cancel).height == 101
-
-
-async def assert_cancel_takes(sender: tw.Sender, peer: Peer, named: UUID, earlier: UUID) -> None:
-    await sender.submit(tw.Cancel(named))
-    await peer.judge(RAN)
-    assert (await asyncio.wait_for(peer.judge(RAN), 1))["action"] == {"type": "cancel", "order": str(earlier)}
+        await assert_cancel_takes(sender, peer, third.key, first.key)
 
 
 @pytest.mark.parametrize("is_resent_last", [False, True])
@@ -173,33 +143,67 @@ async def test_a_cancel_finds_the_order_before_a_link_that_the_switch_holds_back
         await asyncio.gather(arming, link, return_exceptions=True)
 
 
-async def hasty_cancel(venue: Venue) -> tuple[tw.Sender, Peer, tw.Pending]:
-    """The cancel of a link that failed to replace its order, from a client that soon gives up."""
-    sender, peer = await venue.login(gateways=venue.options.gateways[:1], retry_for_s=0.001, patience_s=1)
-    link = await sender.submit(tw.Replace(RESTING, BID))
+async def failed_link(sender: tw.Sender, peer: Peer, old: UUID) -> UUID:
+    link = await sender.submit(tw.Replace(old, BID))
     await asyncio.gather(link.fate(), peer.judge(REFUSED))
-    return sender, peer, await sender.submit(tw.Cancel(link.key))
+    return link.key
 
 
-@pytest.mark.parametrize(("later", "expected"), [([NOT_NOW], tw.Refused), ([RAN, RAN], tw.Outcome)])
-async def test_a_chains_cancel_is_refused_only_if_no_part_of_it_ran(
-    tmp_path: Path, later: list[Json], expected: type
+async def test_a_chains_cancel_that_is_refused_has_sent_nothing_else(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        cancel = await sender.submit(tw.Cancel(await failed_link(sender, peer, RESTING)))
+        await peer.judge(REFUSED)
+        await sender.submit(tw.AddAccount())
+        assert (await peer.request("submit"))["action"] == {"type": "add_account"}
+        assert isinstance(await cancel.fate(), tw.Refused)
+
+
+@pytest.mark.parametrize(
+    ("verdict", "expected"),
+    [(ran("rejected", reason="order_gone", message=""), tw.Outcome), (REFUSED, tw.FateUnknown)],
+)
+async def test_a_chain_that_may_begin_with_an_agents_order_is_not_done_while_that_may_rest(
+    tmp_path: Path, verdict: Json, expected: type
 ) -> None:
-    async with two_gateways(tmp_path) as venue, asyncio.timeout(5):
-        _, peer, cancel = await hasty_cancel(venue)
-        for verdict in (NOT_NOW, *later):
-            await peer.judge(verdict)
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        cancel = await sender.submit(tw.Cancel(await failed_link(sender, peer, RESTING)))
+        await peer.judge(ran("swept", orders=0))
+        assert (await peer.judge(verdict))["action"] == {"type": "cancel", "order": str(RESTING)}
         assert type(await cancel.fate()) is expected
 
 
-async def test_an_unknown_cancel_goes_on_and_has_not_run_until_its_order_is_gone(tmp_path: Path) -> None:
-    async with two_gateways(tmp_path) as venue, asyncio.timeout(10):
-        sender, peer, cancel = await hasty_cancel(venue)
-        await peer.judge(RAN)
-        while not cancel.done():
-            await peer.judge(NOT_NOW)
-        assert isinstance(await cancel.fate(), tw.FateUnknown)
-        assert await sender.fate(cancel.key) == tw.outcomes.Committed()
-        assert (await peer.judge(RAN))["action"]["order"] == str(RESTING)
-        await asyncio.sleep(0.05)
-        assert isinstance(await sender.fate(cancel.key), tw.outcomes.Ran)
+async def test_names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sent(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        old = [venue.client.fresh_key() for _ in range(200)]
+        links = [await failed_link(sender, peer, key) for key in old]
+        cancel = await sender.submit(tw.CancelMany([OrderName(sender.id, key) for key in links]))
+        for verdict in (IN_DOUBT, ran("swept", orders=200)):
+            assert (await peer.judge(verdict))["action"] == naming(sender, *old)
+        last = await peer.judge(ran("swept", orders=0))
+        assert (last["key"], last["action"]) == (str(cancel.key), naming(sender, *links))
+        assert (await cancel).effect == tw.outcomes.Swept(200)
+
+
+async def test_a_cancel_of_a_link_in_flight_says_how_much_of_it_was_left(tmp_path: Path) -> None:
+    """The replace was placed with 5 lots in the block before the cancel's, and 2 of them traded."""
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        peer.height = 101
+        link = await sender.submit(tw.Replace(RESTING, BID))
+        cancel = await sender.submit(tw.Cancel(link.key))
+        await peer.judge(ran("placed", 100, market="A", filled="0", resting="5"))
+        await peer.judge(ran("swept", orders=1))
+
+        def fill(key: UUID, size: str) -> Json:
+            maker = {"account": 0, "order": {"sender": sender.id, "key": str(key)}, "fee": "0"}
+            terms = {"market": "A", "price": "1", "size": size, "taker_side": "sell"}
+            return {"height": 100, "fill": terms | {"maker": maker, "taker": None}}
+
+        query = await peer.request("query")
+        assert query["query"] == {"type": "fills", "account": 0, "from": 100}
+        answer = {"type": "fills", "fills": [fill(RESTING, "1"), fill(link.key, "2")], "next": 101}
+        await peer.reply("answer", id=query["id"], answer=answer)
+        assert (await cancel).effect == tw.outcomes.Cancelled("A", Decimal(3))

@@ -1,17 +1,19 @@
 //! Orders that replace one another, and the cancels of them.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_client::{Failure, Pending, Sender, SigningKey};
-use tidewater_types::block::OrderRef;
-use tidewater_types::client::Verdict;
+use tidewater_types::block::{Fill, OrderRef, Party};
+use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::orders::MAX_CANCELS;
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::{
-    Action, Effect, Fate, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size,
+    Action, Effect, Height, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size,
     TimeInForce,
 };
 
-use crate::feeds::FOR_EVER;
 use crate::gateway::{Peer, Venue};
 use crate::{DONE, RAN};
 
@@ -68,59 +70,56 @@ async fn a_replace_never_overtakes_its_order_at_another_gateway() {
     assert_eq!(gateways.len(), 2);
 }
 
+fn naming(sender: &Sender, keys: &[Key]) -> Action {
+    Action::CancelMany { orders: keys.iter().map(|&key| OrderRef { sender: sender.id(), key }).collect() }
+}
+
+fn ran(effect: Effect) -> Verdict {
+    Verdict::Outcome { outcome: Outcome { effect, ..DONE }, duplicate: false }
+}
+
+fn swept(orders: u32) -> Verdict {
+    ran(Effect::Swept { orders })
+}
+
+const STOPPED_EARLY: Outcome = Outcome { effect: Effect::Cancelled { market: None, size: Size(0) }, ..DONE };
+
 #[tokio::test]
-async fn an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_told_so() {
-    let ambiguous = Outcome { effect: Effect::Rejected(Rejection::Ambiguous), ..DONE };
-    for (outcome, expected) in [(DONE, Ok(DONE)), (ambiguous, Err(Failure::Unknown))] {
+async fn an_owner_cancels_its_agents_chain_under_the_agents_number() {
+    for is_plain in [false, true] {
         let mut venue = Venue::of(1, 0).await;
         let ((agent, mut peer), key) = (venue.login().await, SigningKey::from_bytes(&[2; 32]));
         venue.crowd.lock().unwrap().push(PublicKey(key.verifying_key().to_bytes()));
         let owner = agent.client().login(key).await.unwrap();
-        let [first, _, third] = chain_of_three(&agent).await;
-        let naming = |it: &Pending| Action::CancelMany {
-            orders: vec![OrderRef { sender: agent.id(), key: it.key() }],
-        };
-        let cancel = owner.submit(naming(&third)).await;
-        assert_eq!(peer.copy().await.1.key, first.key());
-        assert_eq!(peer.judge(RAN).await.key, cancel.key());
-        let earlier = tokio::select! {
-            biased;
-            entry = peer.judge(Verdict::Outcome { outcome, duplicate: false }) => Some(entry.action),
-            () = tokio::time::sleep(FOR_EVER) => None,
-        };
-        assert_eq!((earlier, cancel.await), (Some(naming(&first)), expected));
+        let [first, _, third] = chain_of_three(&agent).await.map(|it| it.key());
+        let action = if is_plain { Action::Cancel { order: third } } else { naming(&agent, &[third]) };
+        let cancel = owner.submit(action).await;
+        assert_eq!(peer.copy().await.1.key, first);
+        let sent = peer.judge(swept(1)).await;
+        let Action::CancelMany { orders } = sent.action else { panic!("{sent:?}") };
+        assert_eq!((sent.sender, sent.key), (owner.id(), cancel.key()));
+        assert_eq!(orders[..2], [first, third].map(|key| OrderRef { sender: agent.id(), key }));
+        let effect = if is_plain { STOPPED_EARLY.effect } else { Effect::Swept { orders: 1 } };
+        assert_eq!(cancel.await, Ok(Outcome { effect, ..DONE }));
     }
 }
 
 #[tokio::test]
-async fn a_cancel_of_a_chain_that_is_itself_ambiguous_says_so() {
-    let outcome = Outcome { effect: Effect::Rejected(Rejection::Ambiguous), ..DONE };
+async fn a_chains_cancel_is_one_message_under_the_callers_key() {
     let (sender, mut peer) = Venue::of(1, 0).await.login().await;
-    let [_, _, third] = chain_of_three(&sender).await;
-    let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
-    peer.copy().await;
-    for _ in 0..2 {
-        peer.judge(Verdict::Outcome { outcome, duplicate: false }).await;
+    let [first, _, third] = chain_of_three(&sender).await.map(|it| it.key());
+    let cancel = sender.submit(Action::Cancel { order: third }).await;
+    assert_eq!(peer.judge(RAN).await.key, first);
+    // No link goes out while it is in doubt.
+    for verdict in [Verdict::InDoubt, swept(1)] {
+        let sent = peer.judge(verdict).await;
+        assert_eq!((sent.key, sent.action), (cancel.key(), naming(&sender, &[first, third])));
     }
-    assert_eq!(cancel.await, Ok(outcome));
+    assert_eq!(cancel.await, Ok(STOPPED_EARLY));
 }
 
 #[tokio::test]
-async fn a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
-    let [first, _, third] = chain_of_three(&sender).await;
-    let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
-    assert_eq!(peer.judge(RAN).await.key, first.key());
-    assert_eq!(peer.judge(RAN).await.key, cancel.key());
-    // No link goes out while this one is in doubt.
-    for verdict in [Verdict::InDoubt, RAN] {
-        assert_eq!(peer.judge(verdict).await.action, Action::Cancel { order: first.key() });
-    }
-    assert_eq!(cancel.await, Ok(DONE));
-}
-
-#[tokio::test]
-async fn a_cancel_is_not_done_while_an_order_that_its_chain_failed_to_replace_may_rest() {
+async fn a_cancel_takes_an_order_that_its_chain_failed_to_replace() {
     let (sender, mut peer) = Venue::of(1, 0).await.login().await;
     let [first, _, third] = chain_of_three(&sender).await;
     for verdict in [RAN, refused(), RAN] {
@@ -128,33 +127,7 @@ async fn a_cancel_is_not_done_while_an_order_that_its_chain_failed_to_replace_ma
     }
     let order = third.key();
     third.await.unwrap();
-    let cancel = sender.submit(Action::Cancel { order }).await;
-    peer.judge(RAN).await;
-    let fate = tokio::select! {
-        biased;
-        other = peer.judge(refused()) => other.action,
-        () = tokio::time::sleep(FOR_EVER) => panic!("nothing else was cancelled"),
-    };
-    assert_eq!((fate, cancel.await), (Action::Cancel { order: first.key() }, Err(Failure::Unknown)));
-}
-
-#[tokio::test]
-async fn a_cancel_outlasts_the_failure_of_an_earlier_orders_cancel() {
-    for failure in [Verdict::Refused(crate::throttled(2_500)), Verdict::Expired] {
-        let mut venue = Venue::of(1, 0).await;
-        venue.options.retry_for = Duration::from_secs(2);
-        let (sender, mut peer) = venue.login().await;
-        let [first, _, third] = chain_of_three(&sender).await;
-        let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
-        peer.copy().await;
-        peer.judge(RAN).await;
-        let failed = peer.judge(failure).await;
-        assert_eq!(failed.action, Action::Cancel { order: first.key() });
-        // No link goes out meanwhile.
-        let (fate, again) = tokio::join!(cancel, tokio::time::timeout(FOR_EVER, peer.judge(RAN)));
-        assert_eq!(fate, Ok(DONE));
-        assert!(again.is_ok_and(|again| again.action == failed.action && again.key != failed.key));
-    }
+    assert_cancel_takes(&sender, &mut peer, order, first.key()).await;
 }
 
 const RESTING: Key = Key([7; 16]);
@@ -171,12 +144,10 @@ fn replacing(old: Key) -> Action {
 }
 
 async fn assert_cancel_takes(sender: &Sender, peer: &mut Peer, named: Key, earlier: Key) {
-    let mut cancel = sender.submit(Action::Cancel { order: named }).await;
-    peer.judge(RAN).await;
-    tokio::select! {
-        other = peer.judge(RAN) => assert_eq!(other.action, Action::Cancel { order: earlier }),
-        _ = &mut cancel => panic!("nothing else was cancelled"),
-    }
+    sender.submit(Action::Cancel { order: named }).await;
+    let (_, sent) = peer.copy().await;
+    let right = [naming(sender, &[earlier, named]), naming(sender, &[earlier, RESTING, named])];
+    assert!(right.contains(&sent.action), "{sent:?}");
 }
 
 #[tokio::test]
@@ -212,48 +183,73 @@ async fn a_cancel_finds_the_order_before_a_link_that_the_switch_holds_back() {
     }
 }
 
-/// The cancel of a link that failed to replace its order, from a client that soon gives up.
-async fn hasty_cancel() -> (Sender, Peer, Pending) {
-    let mut venue = Venue::of(1, 0).await;
-    (venue.options.retry_for, venue.options.patience) = (Duration::ZERO, Duration::from_secs(1));
-    let (sender, mut peer) = venue.login().await;
-    let (_, link) = tokio::join!(sender.execute(replacing(RESTING)), peer.judge(refused()));
-    let cancel = sender.submit(Action::Cancel { order: link.key }).await;
-    (sender, peer, cancel)
-}
-
-const NOT_NOW: Verdict = Verdict::Refused(Refusal::KeyInFuture);
-
-#[tokio::test]
-async fn a_chains_cancel_is_refused_only_if_no_part_of_it_ran() {
-    let (_sender, mut peer, cancel) = hasty_cancel().await;
-    peer.judge(NOT_NOW).await;
-    peer.judge(NOT_NOW).await;
-    assert_eq!(cancel.await, Err(Failure::Refused(Refusal::KeyInFuture)));
-
-    let (_sender, mut peer, cancel) = hasty_cancel().await;
-    let named = peer.judge(NOT_NOW).await;
-    peer.judge(RAN).await;
-    let again = tokio::spawn(async move { (peer.judge(RAN).await, peer) });
-    assert_eq!(cancel.await, Ok(DONE));
-    assert_eq!(again.await.unwrap().0, named);
+async fn failed_link(sender: &Sender, peer: &mut Peer, old: Key) -> Key {
+    tokio::join!(sender.execute(replacing(old)), peer.judge(refused())).1.key
 }
 
 #[tokio::test]
-async fn a_chains_cancel_that_was_unknown_goes_on_and_has_not_run_until_its_order_is_gone() {
-    let (sender, mut peer, mut cancel) = hasty_cancel().await;
-    let named = peer.judge(RAN).await;
-    loop {
-        tokio::select! {
-            _ = peer.judge(NOT_NOW) => {}
-            fate = &mut cancel => break assert_eq!(fate, Err(Failure::Unknown)),
-        }
+async fn a_chains_cancel_that_is_refused_has_sent_nothing_else() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let order = failed_link(&sender, &mut peer, RESTING).await;
+    let (fate, _) = tokio::join!(sender.execute(Action::Cancel { order }), peer.judge(refused()));
+    assert!(matches!(fate, Err(Failure::Refused(_))));
+    sender.submit(Action::AddAccount).await;
+    assert_eq!(peer.copy().await.1.action, Action::AddAccount);
+}
+
+#[tokio::test]
+async fn a_chain_that_may_begin_with_an_agents_order_is_not_done_while_that_may_rest() {
+    let gone = ran(Effect::Rejected(Rejection::OrderGone));
+    for (verdict, expected) in [(gone, Ok(STOPPED_EARLY)), (refused(), Err(Failure::Unknown))] {
+        let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+        let order = failed_link(&sender, &mut peer, RESTING).await;
+        let cancel = sender.submit(Action::Cancel { order }).await;
+        peer.judge(swept(0)).await;
+        assert_eq!(peer.judge(verdict).await.action, Action::Cancel { order: RESTING });
+        assert_eq!(cancel.await, expected);
     }
-    let content = named.action.fingerprint();
-    assert_eq!(sender.fate(named.key).await, Ok(Fate::Committed { content }));
-    assert_eq!(peer.judge(RAN).await.action, Action::Cancel { order: RESTING });
-    while sender.fate(named.key).await == Ok(Fate::Committed { content }) {
-        tokio::time::sleep(Duration::from_millis(5)).await;
+}
+
+#[tokio::test]
+async fn names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sent() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let (old, mut links) = ([(); MAX_CANCELS].map(|()| sender.client().fresh_key()), Vec::new());
+    for old in old {
+        links.push(failed_link(&sender, &mut peer, old).await);
     }
-    assert_eq!(sender.fate(named.key).await, Ok(Fate::Ran { content, outcome: DONE }));
+    let cancel = sender.submit(naming(&sender, &links)).await;
+    for verdict in [Verdict::InDoubt, swept(200)] {
+        assert_eq!(peer.judge(verdict).await.action, naming(&sender, &old));
+    }
+    let last = peer.judge(swept(0)).await;
+    assert_eq!((last.key, last.action), (cancel.key(), naming(&sender, &links)));
+    assert_eq!(cancel.await.unwrap().effect, Effect::Swept { orders: 200 });
+}
+
+/// The replace was placed with 5 lots in the block before the cancel's, and 2 of them traded.
+#[tokio::test]
+async fn a_cancel_of_a_link_in_flight_says_how_much_of_it_was_left() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let (market, before) = (MarketId(0), Height(DONE.height.0 - 1));
+    peer.height.store(DONE.height.0, Relaxed);
+    let link = sender.submit(replacing(RESTING)).await;
+    let (order, cancel) = (link.key(), sender.submit(Action::Cancel { order: link.key() }).await);
+    let outcome =
+        Outcome { height: before, effect: Effect::Placed { market, filled: Size(0), resting: Size(5) } };
+    peer.judge(Verdict::Outcome { outcome, duplicate: false }).await;
+    link.await.unwrap();
+    peer.judge(swept(1)).await;
+
+    let Request::Query { id, query: Query::Fills { from, .. }, .. } = peer.request().await else { panic!() };
+    let fill = |key, lots| {
+        let maker = Party { order: Some(OrderRef { sender: sender.id(), key }), ..Party::HIDDEN };
+        let (price, size, taker) = (Price(1), Size(lots), Party::HIDDEN);
+        (from, Fill { market, price, size, taker_side: Side::Sell, maker, taker })
+    };
+    let fills = vec![fill(RESTING, 1), fill(order, 2)];
+    peer.reply(Reply::Answer { id, answer: Answer::Fills { fills, next: DONE.height } });
+    assert_eq!(
+        (from, cancel.await.unwrap().effect),
+        (before, Effect::Cancelled { market: Some(market), size: Size(3) })
+    );
 }

@@ -1,0 +1,155 @@
+"""Cancels a chain with one `CancelMany`, under the caller's key.
+
+That is atomic, so whoever looks the key up learns the fate of the whole chain. The caller still gets the kind
+of outcome that its own action has."""
+
+import asyncio
+import copy
+from decimal import Decimal
+from typing import Protocol
+from uuid import UUID
+
+from ._chains import ChainLink, Earlier, cancelled
+from ._fate import Tracker
+from ._reader import Reader
+from .actions import Action, Cancel, CancelMany, OrderName
+from .errors import Failure, FateUnknown, KeyReused, TidewaterError
+from .outcomes import Cancelled, Committed, Effect, Outcome, Placed, Ran, Rejected, Swept, TooOld
+
+_MOST_NAMES = 200
+
+
+class Send(Protocol):
+    def __call__(self, action: Action, key: UUID | None, *, is_resent: bool = False) -> Tracker: ...
+
+
+def _stopped_early() -> Cancelled:
+    return Cancelled(None, Decimal(0))
+
+
+def _is_gone(effect: Effect) -> bool:
+    return isinstance(effect, Rejected) and effect.reason == "order_gone"
+
+
+def _is_of_a_plain_cancel(effect: Effect) -> bool:
+    return isinstance(effect, Cancelled) or _is_gone(effect)
+
+
+class ChainCancel:
+    def __init__(
+        self,
+        reader: Reader,
+        send: Send,
+        asked: Cancel | CancelMany,
+        key: UUID,
+        is_resent: bool,
+        earlier: Earlier,
+    ) -> None:
+        """Sends its first copy at once."""
+        self._reader, self._track, self._key, self._is_resent = reader, send, key, is_resent
+        # Copied, so that no later change to it can make a retry differ.
+        self._asked, self._earlier = copy.deepcopy(asked), earlier
+        self._messages: list[Action] = [self._asked]
+        """One, unless there are too many names. The last has the caller's key, and follows the others."""
+        if earlier.orders and len(named := cancelled(reader.id, self._asked)) <= _MOST_NAMES:
+            names = earlier.orders + named
+            ends = reversed(range(len(names), 0, -_MOST_NAMES))
+            self._messages = [CancelMany(names[max(0, end - _MOST_NAMES) : end]) for end in ends]
+        self._first = self._send(0, key)
+
+    def _send(self, number: int, key: UUID | None) -> Tracker:
+        key = key if number + 1 == len(self._messages) else None
+        return self._track(self._messages[number], key, is_resent=self._is_resent and key is not None)
+
+    async def settle(self) -> Outcome | Failure:
+        fate = await self._run(self._first, self._key)
+        if isinstance(fate, KeyReused) and self._is_resent:
+            fate = await self._recall()
+        if not isinstance(fate, Outcome) or not isinstance(fate.effect, Swept):
+            return fate
+        if fate.effect.orders < len(self._earlier.links) and not await self._end_agents_orders():
+            return FateUnknown(self._key)
+        try:
+            return Outcome(fate.height, await self._as_plain_cancel(fate.height, fate.effect) or fate.effect)
+        except TidewaterError:
+            return fate
+
+    async def _run(self, first: Tracker, key: UUID | None) -> Outcome | Failure:
+        fate = await asyncio.shield(first.fate)
+        for number in range(1, len(self._messages)):
+            if not isinstance(fate, Outcome) or not isinstance(before := fate.effect, Swept):
+                break
+            fate = await asyncio.shield(self._send(number, key).fate)
+            if isinstance(fate, Outcome) and isinstance(fate.effect, Swept):
+                fate.effect.orders += before.orders
+        if isinstance(fate, Outcome | KeyReused) or len(self._messages) == 1:
+            return fate
+        # Another of the messages may have run.
+        return FateUnknown(self._key)
+
+    async def _recall(self) -> Outcome | Failure:
+        """The key may have run as this cancel, from a client that knew more or less of the chain. Nothing
+        says which orders that named, so it is believed only if a new key finds nothing left to cancel."""
+        try:
+            first = self._first.looked_up or await self._reader.fate(self._key)
+        except TidewaterError:
+            return FateUnknown(self._key)
+        if not isinstance(first, Ran):
+            return KeyReused(self._key) if isinstance(first, Committed) else FateUnknown(self._key)
+        effect = first.outcome.effect
+        if not isinstance(effect, Swept) and not (self._earlier.orders and _is_of_a_plain_cancel(effect)):
+            return KeyReused(self._key)
+        if not isinstance(again := await self._run(self._send(0, None), None), Outcome):
+            return FateUnknown(self._key)
+        found_nothing = again.effect in (Swept(0), _stopped_early()) or _is_gone(again.effect)
+        return first.outcome if found_nothing else again
+
+    async def _end_agents_orders(self) -> bool:
+        """An owner's chain may begin with an agent's order, which only a plain cancel finds by its key."""
+        cancels = [self._track(Cancel(order), None) for order in self._earlier.maybe_agents()]
+        fates = [await asyncio.shield(it.fate) for it in cancels]
+        return all(isinstance(it, Outcome) and _is_of_a_plain_cancel(it.effect) for it in fates)
+
+    async def _as_plain_cancel(self, height: int, swept: Swept) -> Effect | None:
+        """What a plain cancel would have said of the order that it names, if that can be told."""
+        if not isinstance(self._asked, Cancel):
+            return None
+        named = self._earlier.links[0] if self._earlier.links else None
+        link = named.link if named else None
+        is_own = link is None or link.sender == self._reader.id
+        if link and link.outcome:
+            ran = link.outcome
+        elif named and not named.may_be_live:
+            return _stopped_early()
+        elif not is_own:
+            return None
+        elif isinstance(fate := await self._reader.fate(self._asked.order), Ran):
+            ran = fate.outcome
+        else:
+            return None if isinstance(fate, TooOld) else _stopped_early()
+        match ran.effect:
+            case Rejected(reason) if swept.orders or reason == "cancelled_first":
+                return _stopped_early()
+            case _ if not swept.orders:
+                return (
+                    Rejected("order_gone", "the order has already filled, been cancelled or been rejected")
+                    if is_own
+                    else None
+                )
+            case Placed(market, _, resting) if ran.height == height:
+                return Cancelled(market, resting)
+            case Placed(market, _, resting) if link:
+                filled = await self._filled(link, self._asked.order, ran.height, height)
+                return None if filled is None else Cancelled(market, resting - filled)
+        return None
+
+    async def _filled(self, link: ChainLink, key: UUID, start: int, until: int) -> Decimal | None:
+        """How much the order traded as it rested, before block `until`."""
+        filled, name = Decimal(0), OrderName(link.sender, key)
+        while link.account is not None and start < until:
+            fills, after = await self._reader.fills(link.account, start)
+            if after <= start:
+                break
+            filled += sum(it.fill.size for it in fills if it.fill.maker and it.fill.maker.order == name)
+            start = after
+        return filled if start >= until else None
