@@ -104,3 +104,26 @@ def test_an_open_order_is_the_same_by_its_oid_and_its_cloid(link: Link) -> None:
     cloid = Cloid.from_int(1)
     oid = link.rest(True, 0.001, 49_000, cloid=cloid)
     assert link.info.query_order_by_oid(link.address, oid) == link.info.query_order_by_cloid(link.address, cloid)
+
+
+def test_reversed_fills_come_newest_first(link: Link, other: Link) -> None:
+    for price in (50_000, 50_001):
+        other.rest(False, 0.001, price)
+        link.take(True, 0.001, price)
+    asked = {"type": "userFillsByTime", "user": link.address, "startTime": 0}
+    oldest, newest = (link.info.post("/info", asked | {"reversed": it}) for it in (False, True))
+    assert len(oldest) == 2 and newest == oldest[::-1]
+
+
+def test_a_fast_book_has_five_levels_and_says_so_beside_a_deep_one(link: Link) -> None:
+    for price in range(47_000, 47_006):
+        link.rest(True, 0.001, price)
+    socket, _ = subscribed(link, {"type": "l2Book", "coin": "BTC"})
+    socket.send(json.dumps({"method": "subscribe", "subscription": {"type": "l2Book", "coin": "BTC", "fast": True}}))
+    depths = {}
+    while len(depths) < 2:
+        said = json.loads(socket.recv())
+        assert said["channel"] != "error", said
+        if said["channel"] == "l2Book":
+            depths[said["data"].get("fast")] = len(said["data"]["levels"][0])
+    assert depths[True] == 5 < depths[None]

@@ -1,6 +1,7 @@
 """Markets other than the first. A listing is for good, so these do not share the others' venue."""
 
 import asyncio
+import json
 import secrets
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
@@ -12,6 +13,7 @@ import pytest
 import requests
 from hyperliquid.exchange import Exchange
 from patience import GATEWAYS, PATIENCE_S, until
+from test_fields import subscribed
 from venue import ALO, GTC, IOC, Link, bid, status, tidewater
 
 
@@ -156,6 +158,9 @@ def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) 
     assert "resting" in status(other.exchange.order(coin, True, 1_900, 965, GTC))
     # The equity is 99,240 at 1,000, and the margin 2.5%: they meet at 972.07.
     assert link.info.user_state(link.address)["assetPositions"][0]["position"]["liquidationPx"] == "973"
+    bid, cancelled = link.rest(True, 0.001, 46_000), link.rest(True, 0.001, 46_001)
+    events, _ = subscribed(link, {"type": "userEvents", "user": link.address})
+    link.exchange.cancel("BTC", cancelled)
 
     while True:
         tidewater("operator", "price", symbol, 972)
@@ -170,6 +175,14 @@ def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) 
     forced = before[0]
     assert (forced["dir"], forced["liquidation"]["markPx"], type(forced["oid"])) == ("Close Long", "972.0", int)
     assert forced["startPosition"] == forced["sz"]
+
+    heard: dict[str, Any] = {}
+    while not {"liquidation", "nonUserCancel"} <= heard.keys():
+        heard = json.loads(events.recv())["data"] | heard
+    assert heard["nonUserCancel"] == [{"coin": "BTC", "oid": bid}]
+    liquidation, fills = heard["liquidation"], [it for it in heard["fills"] if it["time"] == heard["fills"][0]["time"]]
+    assert (liquidation["lid"], liquidation["liquidated_user"]) == (fills[0]["tid"], link.address.lower())
+    assert Decimal(liquidation["liquidated_ntl_pos"]) == sum(Decimal(it["px"]) * Decimal(it["sz"]) for it in fills)
 
 
 def test_tiers_show_as_a_margin_table_and_bound_what_can_be_traded(link: Link) -> None:

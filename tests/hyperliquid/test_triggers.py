@@ -219,3 +219,36 @@ def test_an_entry_gets_its_stop_though_the_client_hangs_up(desk: Desk) -> None:
         with contextlib.suppress(requests.ReadTimeout):
             requests.post(f"{link.at(0)}/exchange", json=link.signed(action), timeout=(60, patience_ms / 1000))
     until(lambda: len(desk.open()) >= len(link.info.user_fills(link.address)) > 0)
+
+
+def test_an_open_entry_lists_its_exits_as_children(desk: Desk) -> None:
+    desk.sdk.order(desk.coin, True, 1, 100, IOC)
+    status(desk.sdk.bulk_orders([desk.exit("sl", 95, size=1)]))
+    group = [desk.entry(99, GTC), desk.exit("sl", 96), desk.exit("tp", 104)]
+    entry, *exits = (it["resting"]["oid"] for it in statuses(desk.sdk.bulk_orders(group, grouping="normalTpsl")))
+    info, user = desk.link.info, desk.link.address
+    past = [it["order"] for it in info.historical_orders(user)]
+    for listed in (desk.open(), past, [info.query_order_by_oid(user, entry)["order"]["order"]]):
+        parents = {it["oid"]: {child["oid"] for child in it["children"]} for it in listed if it["children"]}
+        assert parents == {entry: set(exits)}
+
+
+@pytest.mark.parametrize("kind", ["modify", "batchModify"])
+@pytest.mark.parametrize("by_cloid", [False, True])
+def test_a_modify_that_always_places_does_so_once_whether_or_not_its_order_is_open(
+    desk: Desk, kind: str, by_cloid: bool
+) -> None:
+    link, cloid = desk.link, Cloid.from_int(7)
+    desk.sdk.order(desk.coin, True, 2, 100, IOC)
+    oid = status(desk.sdk.bulk_orders([desk.exit("sl", 95) | {"cloid": cloid}]))["resting"]["oid"]
+    for level, is_gone in ((96, False), (97, True)):
+        if is_gone:
+            desk.sdk.cancel(desk.coin, oid)
+        stop = desk.exit("sl", level) | {"cloid": cloid}
+        order = order_request_to_order_wire(stop, desk.sdk.info.name_to_asset(desk.coin))
+        change = {"oid": cloid.to_raw() if by_cloid else oid, "order": order}
+        request = link.signed({"type": kind, **(change if kind == "modify" else {"modifies": [change]}), "a": True})
+        first, again = (link.post(request, gateway).json() for gateway in (0, 1))
+        [now] = desk.open()
+        assert (first["status"], again, float(now["triggerPx"])) == ("ok", first, level)
+        oid = now["oid"]

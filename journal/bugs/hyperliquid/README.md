@@ -87,3 +87,5 @@
 | `cancelByCloid` succeeded, and the pair's stop-loss still sold | [cancel-left-half-a-pair](cancel-left-half-a-pair.md) |
 | A modify that had ended its old order was told that it never ran | [refused-modify-never-ran](refused-modify-never-ran.md) |
 | A modify that had ended half a pair said that it changed nothing | [modify-of-a-pair-changed-nothing](modify-of-a-pair-changed-nothing.md) |
+| A market stop within a basis point of its trigger might never fill | [stop-that-could-not-slip](stop-that-could-not-slip.md) |
+| Six fields and rules of Hyperliquid's were missing | [fields-that-were-passed-over](fields-that-were-passed-over.md) |

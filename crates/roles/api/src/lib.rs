@@ -37,7 +37,7 @@ use tokio::sync::mpsc::Receiver;
 pub use closing::Closing;
 use lag::Lag;
 pub use listener::Caller;
-pub use places::Place;
+pub use places::{Place, Places};
 
 /// What all requests share.
 struct Api {

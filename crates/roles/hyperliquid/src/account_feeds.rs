@@ -24,7 +24,7 @@ use crate::history::shown;
 use crate::http::Caller;
 use crate::outbox::Outbox;
 use crate::positions::Positions;
-use crate::shapes::Standing;
+use crate::shapes::{Exits, Standing};
 use crate::socket::{message, outlast};
 
 const BLOCKS_AT_ONCE: usize = 256;
@@ -34,7 +34,7 @@ pub enum Private {
     Orders,
     Fills,
     Fundings,
-    /// Fills and funding again, under another name and with no snapshot.
+    /// Fills and funding again, with no snapshot, and [what the venue did by itself](crate::user_events).
     Events,
 }
 
@@ -176,7 +176,11 @@ impl Follower {
             Private::Fills | Private::Events => {
                 let count =
                     run.iter().flat_map(|it| &it.1).filter(|it| matches!(it, Record::Fill(_))).count();
-                texts.extend(self.fills(*first..=last, count).await?);
+                let cancels = match self.private {
+                    Private::Events => self.account.venues_cancels(run.iter().flat_map(|it| &it.1)).await?,
+                    _ => None,
+                };
+                texts.extend(self.fills(*first..=last, count).await?.into_iter().chain(cancels));
             }
             Private::Fundings => {}
         }
@@ -238,7 +242,7 @@ impl Follower {
         let updates: Vec<_> = ended
             .into_iter()
             .chain(changes)
-            .filter_map(|change| self.account.update(&coins, &change).ok())
+            .filter_map(|change| self.account.update(&coins, &change, &Exits::default()).ok())
             .collect();
         Ok((!updates.is_empty()).then(|| message("orderUpdates", &updates)))
     }
@@ -334,13 +338,9 @@ impl Follower {
         })
     }
 
-    pub async fn fills(
-        &mut self,
-        heights: RangeInclusive<Height>,
-        count: usize,
-    ) -> Result<Option<Utf8Bytes>> {
+    pub async fn fills(&mut self, heights: RangeInclusive<Height>, count: usize) -> Result<Vec<Utf8Bytes>> {
         if count == 0 {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         // The feed has neither their places nor their time.
         let fills = self.account.fills_of(heights, count).await?;
@@ -348,12 +348,17 @@ impl Follower {
             Some(positions) => Some(positions.through(&fills)),
             None => self.account.starts_of(&fills).await?,
         };
+        let liquidations = match self.private {
+            Private::Events => self.account.liquidations(&fills).await?,
+            _ => Vec::new(),
+        };
         let fills = self.account.show_fills_from(fills, starts.as_ref()).await?;
         self.positions = starts.map(|starts| starts.after);
-        Ok(Some(match self.private {
+        let fills = match self.private {
             Private::Events => message("user", &json!({ "fills": fills })),
             _ => message("userFills", &json!({ "user": self.account.link.token.wallet, "fills": fills })),
-        }))
+        };
+        Ok([fills].into_iter().chain(liquidations).collect())
     }
 }
 

@@ -17,7 +17,7 @@ use crate::coins::{Coin, Coins};
 use crate::failure::Result;
 use crate::links::Link;
 use crate::markets::Markets;
-use crate::shapes::{OrderUpdate, Standing, status};
+use crate::shapes::{Exits, OrderUpdate, Standing, status};
 use crate::{Address, Service};
 
 /// The end of the year 9999, for an agent that does not expire.
@@ -152,9 +152,10 @@ impl Account {
         &self,
         coins: &'a Coins,
         &(ref order, now, time): &(Standing, OrderStatus, UnixMillis),
+        exits: &Exits,
     ) -> Result<OrderUpdate<'a>> {
         Ok(OrderUpdate {
-            order: coins.of(order.market)?.order(order, self.sender()),
+            order: coins.of(order.market)?.order_with(order, exits, self.sender()),
             status: status(order, now),
             status_timestamp: time,
         })

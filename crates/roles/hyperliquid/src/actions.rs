@@ -26,9 +26,17 @@ pub enum Request {
         #[serde(rename = "f")]
         _fast: Option<bool>,
     },
-    Modify(Modify),
+    Modify {
+        oid: OrderName,
+        order: Order,
+        /// The new order is placed even if the old one is gone.
+        #[serde(rename = "a", default)]
+        always_places: bool,
+    },
     BatchModify {
         modifies: Vec<Modify>,
+        #[serde(rename = "a", default)]
+        always_places: bool,
     },
     ScheduleCancel {
         time: Option<UnixMillis>,

@@ -53,7 +53,7 @@ impl<'a> Checked<'a> {
             agent: (signer != link.token.wallet).then_some(signer),
             expires_after,
             stopping: stopping.clone(),
-            is_modify: matches!(request, Request::Modify(_) | Request::BatchModify { .. }),
+            is_modify: matches!(request, Request::Modify { .. } | Request::BatchModify { .. }),
             unknown_to: None,
         };
         Self { request, signed, as_mainnet }
@@ -135,8 +135,8 @@ pub async fn of_former_agent<'a>(
 fn first_keys(request: &Request, keys: Keys) -> Vec<Key> {
     let (orders, others) = match request {
         Request::Order { orders, .. } => (orders.len(), 0),
-        Request::Modify(_) => (1, 1),
-        Request::BatchModify { modifies } => (modifies.len(), modifies.len()),
+        Request::Modify { .. } => (1, 1),
+        Request::BatchModify { modifies, .. } => (modifies.len(), modifies.len()),
         Request::Cancel { cancels, .. } => (0, cancels.len()),
         Request::CancelByCloid { cancels, .. } => (0, cancels.len()),
         Request::ScheduleCancel { .. }

@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Address;
 use crate::accounts::Account;
-use crate::actions::{Approval, Grouping, Request};
+use crate::actions::{Approval, Grouping, Modify, Request};
 use crate::envelope::{Checked, NO_BUILDER_FEE, authenticate, of_former_agent};
 use crate::failure::{Failure, Result};
 use crate::http::Caller;
@@ -59,13 +59,15 @@ impl Caller {
                 check_count(&orders)?;
                 statuses("order", trader.place_all(&orders, grouping.unwrap_or(Grouping::Na)).await)
             }
-            Request::BatchModify { modifies } => {
-                let trader = Trader::to_modify(&signed, &account, &modifies).await?;
+            Request::BatchModify { modifies, always_places } => {
+                let trader =
+                    Trader::to_modify(&signed, &account, &modifies).await?.always_placing(always_places);
                 each("order", &modifies, |at, it| trader.modify(at, it)).await
             }
-            Request::Modify(modify) => {
+            Request::Modify { oid, order, always_places } => {
+                let modify = Modify { oid, order };
                 let trader = Trader::to_modify(&signed, &account, std::slice::from_ref(&modify)).await?;
-                Box::pin(trader.modify(0, &modify)).await.map(|_| DONE.into())
+                Box::pin(trader.always_placing(always_places).modify(0, &modify)).await.map(|_| DONE.into())
             }
             Request::Cancel { cancels, .. } => {
                 each("cancel", &cancels, |at, it| cancel(&signed, &account, at, it.oid)).await

@@ -37,6 +37,8 @@ pub struct Failure {
     pub is_of_terms: bool,
     /// The message's key was still free at its deadline.
     pub is_overdue: bool,
+    /// The order that a modify names was not open.
+    pub has_missed: bool,
     /// What became of each item, if they fared differently.
     data: Option<Box<Value>>,
 }
@@ -52,6 +54,7 @@ impl Failure {
             is_refusal: false,
             is_of_terms: false,
             is_overdue: false,
+            has_missed: false,
             data: None,
         }
     }
@@ -163,7 +166,7 @@ impl From<Rejection> for Failure {
             Rejection::OrderGone | Rejection::UnknownOrder => phrase::GONE,
             _ => return Self::declined(rejection),
         };
-        Self::declined(format!("{phrase} ({rejection})"))
+        Self { has_missed: phrase == phrase::GONE, ..Self::declined(format!("{phrase} ({rejection})")) }
     }
 }
 

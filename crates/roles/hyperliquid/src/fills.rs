@@ -11,7 +11,7 @@ use tidewater_types::{Height, UnixMillis};
 
 use crate::accounts::Account;
 use crate::failure::{Failure, Result};
-use crate::pages::{MOST_SHOWN, all_of_blocks, between, newest, newest_first, of_blocks};
+use crate::pages::{MOST_SHOWN, all_of_blocks, between, last_between, newest, newest_first, of_blocks};
 use crate::positions::Starts;
 
 /// With its order's label.
@@ -51,6 +51,17 @@ impl Account {
 
     pub async fn fills_between(&self, since: UnixMillis, last: Option<UnixMillis>) -> Result<Vec<FillRow>> {
         between(MOST_SHOWN, since, last, |span| self.labelled_fills(span)).await?.ok_or_else(not_all_kept)
+    }
+
+    /// Newest first.
+    pub async fn last_fills_between(
+        &self,
+        since: UnixMillis,
+        last: Option<UnixMillis>,
+    ) -> Result<Vec<FillRow>> {
+        last_between(MOST_SHOWN, since, last, |span| self.labelled_fills(span))
+            .await?
+            .ok_or_else(not_all_kept)
     }
 
     /// The `count` fills of these blocks.

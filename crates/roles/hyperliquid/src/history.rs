@@ -21,7 +21,7 @@ use crate::failure::{Failure, Result};
 use crate::names::{Cloid, OrderName, key_of, oid};
 use crate::open_orders::Working;
 use crate::pages::{MOST_SHOWN, back_from, newest, newest_first, pages, pages_up_to};
-use crate::shapes::{Standing, text};
+use crate::shapes::{Exits, Standing, text};
 
 /// An order, its status, and since when it has had that.
 type Shown = (Standing, OrderStatus, UnixMillis);
@@ -175,7 +175,8 @@ impl Account {
         let Some(mut found) = found else { return Ok(json!({ "status": "unknownOid" })) };
         self.cut_closes(std::slice::from_mut(&mut found)).await?;
         let coins = self.coins([found.0.market].into_iter()).await?;
-        Ok(json!({ "status": "order", "order": self.update(&coins, &found)? }))
+        let stops = if found.1.is_live() { self.waiting_stops().await? } else { Vec::new() };
+        Ok(json!({ "status": "order", "order": self.update(&coins, &found, &Exits::among(&stops))? }))
     }
 
     /// The orders that were placed before all of `newest`, and have changed since the first of those, up to this block.
@@ -243,6 +244,7 @@ impl Account {
         let channel = &self.link.channel;
         channel.sealed().await?;
         let Working { height, orders: open, .. } = self.working().await?;
+        let exits = Exits::among(&open);
         let mut open: BTreeMap<_, _> = open.into_iter().map(|it| (it.name, it)).collect();
         let mut past = self.placed_by(height).await?;
         let lacks_its_end = |it: &FullOrder| it.order.status.is_live() && !open.contains_key(&it.order.name);
@@ -260,7 +262,7 @@ impl Account {
         orders.sort_by_key(|&(.., changed)| std::cmp::Reverse(changed));
         let coins = self.coins(orders.iter().map(|it| it.0.market)).await?;
         // Another key's order may have been rejected for naming no market.
-        Ok(text(&orders.iter().filter_map(|it| self.update(&coins, it).ok()).collect::<Vec<_>>()))
+        Ok(text(&orders.iter().filter_map(|it| self.update(&coins, it, &exits).ok()).collect::<Vec<_>>()))
     }
 }
 

@@ -18,28 +18,69 @@ enum Question {
     AllPerpMetas {},
     MetaAndAssetCtxs {},
     AllMids {},
-    L2Book { coin: String },
-    RecentTrades { coin: String },
-    CandleSnapshot { req: CandleRange },
+    L2Book {
+        coin: String,
+    },
+    RecentTrades {
+        coin: String,
+    },
+    CandleSnapshot {
+        req: CandleRange,
+    },
     ExchangeStatus {},
     PerpDexs {},
     SpotMeta {},
     SpotMetaAndAssetCtxs {},
     UserAbstraction {},
     SpotClearinghouseState {},
-    ClearinghouseState { user: Address },
-    ActiveAssetData { user: Address, coin: String },
-    UserFees { user: Address },
-    MarginTable { id: u16 },
-    OpenOrders { user: Address },
-    FrontendOpenOrders { user: Address },
-    OrderStatus { user: Address, oid: OrderName },
-    HistoricalOrders { user: Address },
-    UserFills { user: Address },
-    UserFillsByTime { user: Address, start_time: UnixMillis, end_time: Option<UnixMillis> },
-    ExtraAgents { user: Address },
-    FundingHistory { coin: String, start_time: UnixMillis, end_time: Option<UnixMillis> },
-    UserFunding { user: Address, start_time: Option<UnixMillis>, end_time: Option<UnixMillis> },
+    ClearinghouseState {
+        user: Address,
+    },
+    ActiveAssetData {
+        user: Address,
+        coin: String,
+    },
+    UserFees {
+        user: Address,
+    },
+    MarginTable {
+        id: u16,
+    },
+    OpenOrders {
+        user: Address,
+    },
+    FrontendOpenOrders {
+        user: Address,
+    },
+    OrderStatus {
+        user: Address,
+        oid: OrderName,
+    },
+    HistoricalOrders {
+        user: Address,
+    },
+    UserFills {
+        user: Address,
+    },
+    UserFillsByTime {
+        user: Address,
+        start_time: UnixMillis,
+        end_time: Option<UnixMillis>,
+        reversed: Option<bool>,
+    },
+    ExtraAgents {
+        user: Address,
+    },
+    FundingHistory {
+        coin: String,
+        start_time: UnixMillis,
+        end_time: Option<UnixMillis>,
+    },
+    UserFunding {
+        user: Address,
+        start_time: Option<UnixMillis>,
+        end_time: Option<UnixMillis>,
+    },
     MaxBuilderFee {},
 }
 
@@ -126,9 +167,13 @@ impl Caller {
                 let account = self.account(user).await?;
                 text(&account.show_fills(account.all_recent_fills().await?).await?)
             }
-            Question::UserFillsByTime { user, start_time, end_time } => {
+            Question::UserFillsByTime { user, start_time, end_time, reversed } => {
                 let account = self.account(user).await?;
-                text(&account.show_fills(account.fills_between(start_time, end_time).await?).await?)
+                let fills = match reversed {
+                    Some(true) => account.last_fills_between(start_time, end_time).await?,
+                    _ => account.fills_between(start_time, end_time).await?,
+                };
+                text(&account.show_fills(fills).await?)
             }
             Question::FundingHistory { coin, start_time, end_time } => {
                 text(&public.rates_between(&coin, start_time, end_time).await?)

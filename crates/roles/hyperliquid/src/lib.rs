@@ -44,6 +44,7 @@ mod token;
 mod trading;
 mod turns;
 mod unsettled;
+mod user_events;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 

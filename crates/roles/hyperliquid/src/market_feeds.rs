@@ -31,12 +31,15 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 /// A channel reads its book within the rate of one public connection, and all of them within 40% of the public's.
 const CHANNEL_READS_EVERY: Duration = Duration::from_millis(10);
 const HUB_READS_EVERY: Duration = Duration::from_micros(500);
+/// The depth of a book that is asked for as `fast`.
+const FAST_LEVELS: usize = 5;
 /// How many messages of trades or candles a subscriber may fall behind.
 const MESSAGES_KEPT: usize = 1024;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Public {
     Book(MarketId),
+    FastBook(MarketId),
     Best(MarketId),
     Trades(MarketId),
     Context(MarketId),
@@ -160,8 +163,9 @@ async fn publish(
     loop {
         let publishing = async {
             match public {
-                Public::Book(market) => book(&service, &coins, market, false, &board).await,
-                Public::Best(market) => book(&service, &coins, market, true, &board).await,
+                Public::Book(market) => book(&service, &coins, market, COUNTED_LEVELS, &board).await,
+                Public::FastBook(market) => book(&service, &coins, market, FAST_LEVELS, &board).await,
+                Public::Best(market) => book(&service, &coins, market, 1, &board).await,
                 Public::Trades(market) => trades(&service, coins.of(market)?, &mut next, &board).await,
                 _ => poll(&service, &coins, &public, &mut since, &board).await,
             }
@@ -176,18 +180,18 @@ async fn publish(
     }
 }
 
-/// The feed says when the book has changed. It does not count orders, so the book itself is then read. So it is for a
+/// Sends `most` levels a side. The feed says when the book has changed. It does not count orders, so the book itself is then read. So it is for a
 /// newcomer, which may know of blocks that the feed has yet to bring.
 async fn book(
     service: &Service,
     coins: &Coins,
     market: MarketId,
-    best_only: bool,
+    most: usize,
     board: &Board,
 ) -> Result<Infallible> {
     let coin = coins.of(market)?;
     let mut feed = Feed::open(&service.bridge, None, Topic::Book(coin.id), None).await?;
-    let (most, mut channel) = (if best_only { 1 } else { COUNTED_LEVELS }, None);
+    let mut channel = None;
     let (mut shown, mut turn): (Option<Depth>, _) = (None, Instant::now());
     let (mut wanted, mut read) = (board.wanted.subscribe(), Height(0));
     loop {
@@ -227,7 +231,7 @@ async fn book(
             continue;
         }
         let (depth, time) = (shown.insert(depth), feed.now());
-        if best_only {
+        if most == 1 {
             let best = [&depth.bids, &depth.asks].map(|side| side.first().map(|level| coin.level(level)));
             board.replace(
                 "bbo",
@@ -235,7 +239,9 @@ async fn book(
                 Some(read),
             );
         } else {
-            board.replace("l2Book", &coin.book(time, depth), Some(read));
+            let mut book = coin.book(time, depth);
+            book.fast = most == FAST_LEVELS;
+            board.replace("l2Book", &book, Some(read));
         }
     }
 }

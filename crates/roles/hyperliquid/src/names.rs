@@ -38,6 +38,8 @@ pub enum Void {
     Gone,
     /// It is the entry of a bracket that could not be placed whole.
     Withdrawn,
+    /// It is a market trigger order whose slippage the engine cannot express.
+    CannotSlip,
 }
 
 /// A UUIDv7.

@@ -13,7 +13,7 @@ use tidewater_types::{AccountId, Height};
 
 use crate::accounts::Account;
 use crate::failure::{Failure, Result};
-use crate::shapes::{Standing, text};
+use crate::shapes::{Exits, Standing, text};
 
 const MOST_READINGS: usize = 32;
 
@@ -148,7 +148,8 @@ impl Account {
     pub async fn open_orders(&self) -> Result<String> {
         let orders = self.working().await?.orders;
         let coins = self.coins(orders.iter().map(|it| it.market)).await?;
-        let shown = orders.iter().map(|order| Ok(coins.of(order.market)?.order(order, self.sender())));
+        let exits = Exits::among(&orders);
+        let shown = orders.iter().map(|it| Ok(coins.of(it.market)?.order_with(it, &exits, self.sender())));
         Ok(text(&shown.collect::<Result<Vec<_>>>()?))
     }
 }

@@ -109,6 +109,25 @@ pub async fn between<T, F: Future<Output = Result<Page<T>>>>(
     }
 }
 
+/// As [`between`], but the last `count` rows, newest first.
+pub async fn last_between<T, F: Future<Output = Result<Page<T>>>>(
+    count: usize,
+    since: UnixMillis,
+    last: Option<UnixMillis>,
+    read: impl Fn(Span) -> F,
+) -> Result<Option<Vec<Row<T>>>> {
+    let span = Span { since: Some(since), until: last.map(|last| last.saturating_add(1)), ..newest_first() };
+    let Page { mut rows, more, incomplete } = newest(count, span, &read).await?;
+    if incomplete {
+        return Ok(None);
+    }
+    if more && let Some(&Row { time, cursor, .. }) = rows.last() {
+        let Some(rest) = between(count, time, Some(time), read).await? else { return Ok(None) };
+        rows.extend(rest.into_iter().rev().filter(|row| row.cursor < cursor));
+    }
+    Ok(Some(rows))
+}
+
 /// The `count` rows that a feed has shown in these blocks, oldest first.
 pub async fn all_of_blocks<T, F: Future<Output = Result<Page<T>>>>(
     heights: &RangeInclusive<Height>,

@@ -66,6 +66,8 @@ pub struct Book<'a> {
     time: UnixMillis,
     height: Height,
     levels: [Vec<Level>; 2],
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub fast: bool,
 }
 
 #[derive(Serialize)]
@@ -194,6 +196,22 @@ impl Standing {
     }
 }
 
+/// The stops that wait, by the open order that is their entry.
+#[derive(Default)]
+pub struct Exits(HashMap<OrderRef, Vec<Standing>>);
+
+impl Exits {
+    pub fn among(open: &[Standing]) -> Self {
+        let mut exits = Self::default();
+        for stop in open.iter().filter(|it| !it.is_triggered) {
+            if let Some(key) = stop.trigger.and_then(|it| it.entry) {
+                exits.0.entry(OrderRef { key, ..stop.name }).or_default().push(*stop);
+            }
+        }
+        exits
+    }
+}
+
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct ShownOrder<'a> {
@@ -217,7 +235,7 @@ pub struct ShownOrder<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     is_market: Option<bool>,
     is_position_tpsl: bool,
-    children: [(); 0],
+    children: Vec<ShownOrder<'a>>,
 }
 
 #[derive(Serialize)]
@@ -253,7 +271,7 @@ impl Coin {
 
     pub fn book(&self, time: UnixMillis, Depth { height, bids, asks }: &Depth) -> Book<'_> {
         let levels = [bids, asks].map(|side| side.iter().map(|level| self.level(level)).collect());
-        Book { coin: &self.name, time, height: *height, levels }
+        Book { coin: &self.name, time, height: *height, levels, fast: false }
     }
 
     pub fn mid(&self, ticker: &Ticker) -> Option<String> {
@@ -367,7 +385,13 @@ impl Coin {
             tpsl: trigger.map(|it| if it.kind == TriggerKind::Stop { "sl" } else { "tp" }),
             is_market: trigger.map(|_| is_market),
             is_position_tpsl: trigger.is_some_and(|it| it.whole_position),
-            children: [],
+            children: Vec::new(),
         }
+    }
+
+    /// As [`Self::order`], with the `exits` that name it as their entry.
+    pub fn order_with(&self, order: &Standing, exits: &Exits, own: SenderId) -> ShownOrder<'_> {
+        let children = exits.0.get(&order.name).into_iter().flatten().map(|exit| self.order(exit, own));
+        ShownOrder { children: children.collect(), ..self.order(order, own) }
     }
 }

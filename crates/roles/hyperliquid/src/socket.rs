@@ -24,6 +24,7 @@ use crate::subscriptions::{self, Change, MAX_SUBSCRIPTIONS};
 pub const RESUME_AFTER: Duration = Duration::from_secs(1);
 /// Posts under way. Beyond these the socket is not read.
 const MAX_POSTS: usize = 256;
+/// A socket is closed after this long with no message either way.
 const IDLE_TIME: Duration = Duration::from_secs(300);
 /// How long a client has to answer the closing of its socket.
 const CLOSE_TIME: Duration = Duration::from_secs(1);
@@ -152,14 +153,16 @@ impl Client {
                 // While subscriptions wait, nothing else may wake this loop.
                 _ = self.changes.reserve(), if self.changes.capacity() == 0 => continue,
                 read = socket.recv(), if has_room => {
-                    idle.as_mut().reset(Instant::now() + IDLE_TIME);
-                    let Message::Text(text) = read?.ok()? else { continue };
-                    let handled = handle(&self.caller, &self.out, &mut self.posts, &self.changes, &text).await;
+                    let handled = match read?.ok()? {
+                        Message::Text(text) => handle(&self.caller, &self.out, &mut self.posts, &self.changes, &text).await,
+                        _ => Ok(None),
+                    };
                     Vec::from_iter(handled.unwrap_or_else(|failure| Some(error(&failure))).map(|it| self.out.count(it)))
                 }
                 () = &mut idle => break Some(Failure::declined("nothing was sent for 300 s")),
                 () = closing.no_requests.cancelled() => break None,
             };
+            idle.as_mut().reset(Instant::now() + IDLE_TIME);
             for text in texts {
                 write(&mut socket, Message::Text(text.text())).await?;
             }

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Address;
 use crate::authority::unknown_signer;
 use crate::channel::Channel;
-use crate::failure::{Failure, Result};
+use crate::failure::{Failure, Result, phrase};
 use crate::names::{Keys, Void, oid};
 
 /// The pause between copies of an order that is in doubt.
@@ -58,6 +58,14 @@ pub fn nonce_is_taken() -> Failure {
 
 pub fn expired() -> Failure {
     Failure::declined("the action has expired: expiresAfter has passed")
+}
+
+pub fn cannot_slip() -> Failure {
+    Failure::declined(format!(
+        "{} (a market trigger order's price must be at least a basis point beyond its trigger, or it might never \
+         fill. Give the trigger itself to allow 10%)",
+        phrase::BAD_TRIGGER
+    ))
 }
 
 impl Signed<'_> {
@@ -149,6 +157,7 @@ impl Signed<'_> {
         for action in first.iter().chain([action]).chain(last) {
             match self.submit(key, action).await? {
                 Some(_) if Some(action) == expiry.as_ref() => return Err(expired()),
+                Some(_) if *action == self.keys.void(Void::CannotSlip) => return Err(cannot_slip()),
                 Some(ran) if ran.effect == Effect::Rejected(Rejection::Late) && action.order().is_none() => {
                     return Err(expired());
                 }

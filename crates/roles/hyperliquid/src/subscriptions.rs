@@ -39,6 +39,7 @@ const FURTHEST_MS: u64 = 250;
 enum Subscription {
     L2Book {
         coin: String,
+        fast: Option<bool>,
     },
     Bbo {
         coin: String,
@@ -200,7 +201,10 @@ impl Subscriptions {
             Ok(self.caller.markets().coins_named(&channel, name).await?.named(name)?.id)
         };
         Ok(match subscription {
-            Subscription::L2Book { coin } => Name::Public(Public::Book(market(coin).await?)),
+            Subscription::L2Book { coin, fast: Some(true) } => {
+                Name::Public(Public::FastBook(market(coin).await?))
+            }
+            Subscription::L2Book { coin, .. } => Name::Public(Public::Book(market(coin).await?)),
             Subscription::Bbo { coin } => Name::Public(Public::Best(market(coin).await?)),
             Subscription::Trades { coin } => Name::Public(Public::Trades(market(coin).await?)),
             Subscription::ActiveAssetCtx { coin } => Name::Public(Public::Context(market(coin).await?)),
@@ -233,7 +237,7 @@ impl Subscriptions {
                 let coins = self.caller.markets().coins_with(&channel, |_| true).await?;
                 // All that this client may have been told anywhere is in that block, or in the one that is open.
                 let height = match public {
-                    Public::Book(_) | Public::Best(_) => {
+                    Public::Book(_) | Public::FastBook(_) | Public::Best(_) => {
                         let header = channel.query_patiently(Query::Header { height: None }).await?;
                         Some(unpack!(header, Answer::Header(it) => it.height))
                     }

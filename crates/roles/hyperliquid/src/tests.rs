@@ -7,10 +7,11 @@ mod positions;
 mod reads;
 mod reused_cloids;
 mod snapshots;
+mod sockets;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -51,6 +52,9 @@ use crate::{Address, Service, Token};
 const LINK: SenderId = SenderId(3);
 const START: UnixMillis = 30_000_000 * MINUTE_MS;
 
+/// The venue's rules, which are the oldest until they are set.
+type SharedRules = Arc<std::sync::Mutex<Option<Rules>>>;
+
 /// A gateway whose clock is `time`, and which has `reply` answer each copy and query.
 fn gateway(time: Arc<AtomicU64>, reply: impl FnMut(Request) -> Reply + Send + 'static) -> Bridge {
     catching_up(time, Arc::default(), reply)
@@ -69,17 +73,17 @@ fn catching_up(
 fn scripted(
     time: Arc<AtomicU64>,
     least: Arc<AtomicU64>,
-    is_finalized: Arc<AtomicBool>,
+    rules: SharedRules,
     reply: impl FnMut(Request) -> Option<Reply> + Send + 'static,
 ) -> Bridge {
-    with_outage_after(1_000_000, time, least, is_finalized, reply)
+    with_outage_after(1_000_000, time, least, rules, reply)
 }
 
 fn with_outage_after(
     outage_us: u64,
     time: Arc<AtomicU64>,
     least: Arc<AtomicU64>,
-    is_finalized: Arc<AtomicBool>,
+    rules: SharedRules,
     mut reply: impl FnMut(Request) -> Option<Reply> + Send + 'static,
 ) -> Bridge {
     let (woken, mut connections) = (Arc::new(Notify::new()), HashMap::new());
@@ -89,7 +93,7 @@ fn with_outage_after(
     tokio::spawn(async move {
         loop {
             woken.notified().await;
-            port.set_rules(if is_finalized.load(Relaxed) { Rules::V5 } else { Rules::V4 });
+            port.set_rules(crate::lock(&rules).unwrap_or(Rules::V4));
             port.take(usize::MAX, |connection, event| {
                 let (time, height) = (time.load(Relaxed), Height(1));
                 let said = match event {
@@ -591,18 +595,7 @@ async fn an_order_that_is_no_longer_offered_is_not_called_refused_if_it_may_have
 
 #[tokio::test(start_paused = true)]
 async fn fills_are_paged_by_time_across_a_set_back() {
-    let Order { market, side, price, size, .. } = order();
-    let item = PastFill {
-        market,
-        side,
-        price,
-        size,
-        is_maker: true,
-        kind: FillKind::Trade,
-        order: None,
-        fee: Money(0),
-        realised: None,
-    };
+    let item = a_fill();
     let times = (START + 3_600_000..).take(2_500).chain(START..START + 20);
     let all: Vec<_> = (1..)
         .zip(times)
@@ -624,4 +617,47 @@ async fn fills_are_paged_by_time_across_a_set_back() {
     let first = account.fills_between(0, None).await.unwrap();
     let rest = account.fills_between(first.last().unwrap().time + 1, None).await.unwrap();
     assert_eq!((first.len(), rest.len()), (2_000, 520));
+}
+
+/// Three fills share each time, so the 2,000th newest is in the middle of one.
+#[tokio::test(start_paused = true)]
+async fn reversed_fills_are_the_newest_and_end_with_a_whole_time() {
+    let item = a_fill();
+    let row =
+        move |at: u64| Row { cursor: Cursor { height: Height(at), place: 0 }, time: START + at / 3, item };
+    let account = account(answering(Arc::new(START.into()), move |query| {
+        let Query::Past(PastQuery::LabelledFills { span, .. }) = query else { unreachable!() };
+        let is_next = |row: &Row<_>| {
+            span.after.is_none_or(|it| if span.newest_first { row.cursor < it } else { row.cursor > it })
+        };
+        let times = span.since.unwrap()..span.until.unwrap_or(u64::MAX);
+        let mut rows =
+            Vec::from_iter((0..3_000).map(row).filter(|it| is_next(it) && times.contains(&it.time)));
+        if span.newest_first {
+            rows.reverse();
+        }
+        let more = rows.len() > span.limit.into();
+        rows.truncate(span.limit.into());
+        Answer::Past(PastAnswer::LabelledFills(Page { rows, more, incomplete: false }.map(|it| (it, None))))
+    }))
+    .await;
+    for (since, last, heights) in [(0, None, 999..3_000), (START + 5, Some(START + 332), 15..999)] {
+        let fills = account.last_fills_between(since, last).await.unwrap();
+        assert!(fills.iter().map(|it| it.cursor.height.0).eq(heights.rev()));
+    }
+}
+
+fn a_fill() -> PastFill {
+    let Order { market, side, price, size, .. } = order();
+    PastFill {
+        market,
+        side,
+        price,
+        size,
+        is_maker: true,
+        kind: FillKind::Trade,
+        order: None,
+        fee: Money(0),
+        realised: None,
+    }
 }

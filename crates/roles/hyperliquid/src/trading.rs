@@ -15,6 +15,7 @@ use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -27,7 +28,7 @@ use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::coins::Coins;
 use crate::failure::{Failure, Result, phrase};
 use crate::names::{Cloid, OrderName, TRIES, Void, oid};
-use crate::submit::{Ran, Signed, expired, nonce_is_taken};
+use crate::submit::{Ran, Signed, cannot_slip, expired, nonce_is_taken};
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -63,6 +64,8 @@ pub struct Trader<'a> {
     open_after: OnceCell<Option<Labelled>>,
     foreign: Foreign<'a>,
     queries: Semaphore,
+    /// A modify places its new order even if the old one is gone.
+    always_places: bool,
 }
 
 /// The link's resting orders, by label.
@@ -99,6 +102,7 @@ impl<'a> Trader<'a> {
             open_after,
             foreign: Foreign::of(account),
             queries: Semaphore::new(QUERIES_AT_ONCE),
+            always_places: false,
         })
     }
 
@@ -125,6 +129,10 @@ impl<'a> Trader<'a> {
             trader.open = Box::pin(again).await?;
         }
         Ok(trader)
+    }
+
+    pub fn always_placing(self, always_places: bool) -> Self {
+        Self { always_places, ..self }
     }
 
     fn order(&self, asked: &actions::Order) -> Result<Order> {
@@ -157,6 +165,11 @@ impl<'a> Trader<'a> {
         let each = ways.map(|(ties, release)| self.action(asked, ties, release));
         let mut forms = each.collect::<Result<Vec<_>>>()?;
         forms.dedup();
+        // Until `finalize`, a gateway of release 0.5.0 may get a copy. It would pass over a void, and place the order.
+        if self.cannot_slip(asked)? {
+            let at = if self.account.service.bridge.rules() >= Rules::V6 { 0 } else { forms.len() };
+            forms.insert(at, self.signed.keys.void(Void::CannotSlip));
+        }
         Ok(forms)
     }
 
@@ -244,6 +257,10 @@ impl<'a> Trader<'a> {
                 },
             ),
         };
+        if self.always_places && status.as_ref().is_err_and(|failure| failure.has_missed) {
+            // The key of the replace stays taken, so every copy goes on to the same next one.
+            return Box::pin(self.send(item, order, Ties::default())).await;
+        }
         if !order.is_trigger()
             && status.as_ref().is_err_and(|failure| failure.is_of_terms)
             && let Some(cancel) = cancel
@@ -285,7 +302,10 @@ impl<'a> Trader<'a> {
             None
             | Some(Ran {
                 effect: Effect::Rejected(Rejection::OrderGone | Rejection::UnknownOrder), ..
-            }) => Err(self.why_missed(item, label).await),
+            }) => match self.always_places {
+                true => Err(Rejection::OrderGone.into()),
+                false => Err(self.why_missed(item, label).await),
+            },
             Some(ran) => self.status(ran, asked).await,
         }
     }
@@ -298,6 +318,9 @@ impl<'a> Trader<'a> {
         };
         if content == self.signed.keys.void(Void::Gone).fingerprint() {
             return Ok(None);
+        }
+        if content == self.signed.keys.void(Void::CannotSlip).fingerprint() {
+            return Err(cannot_slip());
         }
         let first = async {
             self.signed.channel.sealed().await?;

@@ -43,17 +43,17 @@ impl Venue {
 struct Rig {
     account: Account,
     venue: Arc<Mutex<Venue>>,
-    is_finalized: Arc<AtomicBool>,
+    rules: SharedRules,
 }
 
 impl Rig {
     /// `bar` may answer a copy before it reaches the venue. It is also given the venue's clock.
     async fn new(mut bar: impl FnMut(&Action, &AtomicU64) -> Option<Verdict> + Send + 'static) -> Self {
         let shared =
-            (Arc::<Mutex<Venue>>::default(), Arc::new(AtomicU64::new(START)), Arc::<AtomicBool>::default());
-        let (venue, time, is_finalized) = shared.clone();
+            (Arc::<Mutex<Venue>>::default(), Arc::new(AtomicU64::new(START)), SharedRules::default());
+        let (venue, time, rules) = shared.clone();
         let clock = time.clone();
-        let bridge = scripted(time, Arc::default(), is_finalized, move |request| {
+        let bridge = scripted(time, Arc::default(), rules, move |request| {
             let mut venue = lock(&venue);
             Some(match request {
                 Request::Submit { id, entry: Entry { key, action, .. } } => {
@@ -74,23 +74,32 @@ impl Rig {
                 request => idly(request),
             })
         });
-        let (venue, _, is_finalized) = shared;
-        Self { account: account(bridge).await, venue, is_finalized }
+        let (venue, _, rules) = shared;
+        Self { account: account(bridge).await, venue, rules }
     }
 
     async fn set_finalized(&self, is_finalized: bool) {
-        self.is_finalized.store(is_finalized, Relaxed);
+        self.set_rules(if is_finalized { Rules::V5 } else { Rules::V4 }).await;
+    }
+
+    async fn set_rules(&self, rules: Rules) {
+        *lock(&self.rules) = Some(rules);
         self.account.link.channel.read_clock().await.unwrap();
     }
 
-    /// Sends a copy of a market stop to sell, with its trigger at 49,900. Gives the slippage of each stop that then waits.
-    async fn sell_down_to(&self, price: &str) -> Vec<u32> {
+    /// Sends a copy of a market stop to sell, with its trigger at 49,900.
+    async fn send_market_stop(&self, price: &str) -> Result<Status, Failure> {
         let kind = json!({ "trigger": { "isMarket": true, "triggerPx": "49900", "tpsl": "sl" } });
         let order = json!({ "a": 0, "b": false, "p": price, "s": "1", "r": false, "t": kind });
         let (orders, signed) =
             ([serde_json::from_value(order).unwrap()], signed(&self.account.link.channel, None));
         let trader = Trader::to_place(&signed, &self.account, &orders).await.unwrap();
-        assert!(trader.place_all(&orders, Grouping::Na).await[0].is_ok());
+        trader.place_all(&orders, Grouping::Na).await.remove(0)
+    }
+
+    /// Likewise. Gives the slippage of each stop that then waits.
+    async fn sell_down_to(&self, price: &str) -> Vec<u32> {
+        assert!(self.send_market_stop(price).await.is_ok());
         lock(&self.venue).ran.values().map(|it| it.stop().unwrap().order.price.0).collect()
     }
 
@@ -205,16 +214,24 @@ async fn a_market_stop_trades_no_further_than_its_price() {
     }
 }
 
-/// The engine counts slippage in whole basis points.
+/// The engine counts slippage in whole basis points. Whichever gateway a copy reaches first decides for all.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: it trades only at the mark")]
-async fn known_issue_a_market_stop_within_a_basis_point_of_its_trigger_may_slip() {
-    for (price, complaint) in
-        [("49895", "a whole basis point is lost"), ("49896", "known issue: it trades only at the mark")]
-    {
+async fn a_market_stop_within_a_basis_point_of_its_trigger_is_rejected_from_rules_6_on() {
+    for (rules, is_placed) in [([Rules::V6, Rules::V5], false), ([Rules::V5, Rules::V6], true)] {
         let rig = Rig::new(|_, _| None).await;
-        rig.set_finalized(true).await;
-        assert_ne!(rig.sell_down_to(price).await, [0], "{complaint}");
+        for rules in rules {
+            rig.set_rules(rules).await;
+            match rig.send_market_stop("49896").await {
+                Ok(_) => assert!(is_placed),
+                Err(it) => assert!(!is_placed && it.is_final() && it.message.contains("a basis point")),
+            }
+            assert_eq!(rig.counts(), (0, usize::from(is_placed)));
+        }
+    }
+    for (price, bps) in [("49895", 1), ("49900", 1_000)] {
+        let rig = Rig::new(|_, _| None).await;
+        rig.set_rules(Rules::V6).await;
+        assert_eq!(rig.sell_down_to(price).await, [bps]);
     }
 }
 

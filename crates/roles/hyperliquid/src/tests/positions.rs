@@ -158,7 +158,7 @@ async fn a_fill_has_its_start_and_direction_in_the_history_and_on_the_socket() {
     trades.iter().for_each(|&lots| lock(&past).trade(0, lots));
     let mut heard = Vec::new();
     for height in 1..=4 {
-        let text = follower.fills(Height(height)..=Height(height), 2).await.unwrap().unwrap();
+        let text = follower.fills(Height(height)..=Height(height), 2).await.unwrap().remove(0);
         heard.extend_from_slice(
             serde_json::from_str::<Value>(&text).unwrap()["data"]["fills"].as_array().unwrap(),
         );

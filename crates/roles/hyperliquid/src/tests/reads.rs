@@ -89,9 +89,13 @@ async fn a_liquidation_shows_the_mark_of_its_block_or_0_and_never_its_own_price(
             Reply::Answer { id, answer }
         };
         let reply = move |request| Some(plainly(request, &mut reply));
-        let account =
-            account(scripted(Arc::new(START.into()), Arc::default(), Arc::new(is_finalized.into()), reply))
-                .await;
+        let account = account(scripted(
+            Arc::new(START.into()),
+            Arc::default(),
+            Arc::new(is_finalized.then_some(Rules::V5).into()),
+            reply,
+        ))
+        .await;
         for _ in 0..2 {
             let fills = account.show_fills_from(page(Some((fill, None)), false).rows, None).await.unwrap();
             assert_eq!(fills[0]["liquidation"]["markPx"], shown);
@@ -182,8 +186,8 @@ async fn a_read_waits_for_a_slow_block_until_the_gateway_would_call_that_an_outa
             let time = START + u64::from(tokio::time::Instant::now() >= sealed);
             Some(Reply::Answer { id, answer: Answer::Header(BlockHeader { time, ..BlockHeader::default() }) })
         };
-        let (time, least, is_finalized) = Default::default();
-        let bridge = with_outage_after(outage_s * 1_000_000, time, least, is_finalized, reply);
+        let (time, least, rules) = Default::default();
+        let bridge = with_outage_after(outage_s * 1_000_000, time, least, rules, reply);
         let channel = Channel::open(&bridge, None, || ()).await.unwrap();
         assert_eq!(channel.catch_up_to_time(START + 1).await.is_ok(), is_answered);
     }

@@ -60,6 +60,15 @@ impl Trader<'_> {
         ways
     }
 
+    /// Whether it is a market order whose price is beyond its trigger by less than the engine's unit, a basis point. It would
+    /// trade only at the mark or better, so it might never fill.
+    pub(super) fn cannot_slip(&self, asked: &actions::Order) -> Result<bool> {
+        let Kind::Trigger { is_market: true, ref trigger_px, .. } = asked.kind else { return Ok(false) };
+        let (order, trigger) =
+            (self.order(asked)?, self.coins.asset(asked.asset)?.spec.parse_price(trigger_px)?);
+        Ok(slippage_bps(order.side, trigger, order.price, Release::This) == Price(0))
+    }
+
     /// `None` unless it is a trigger order.
     pub(super) fn stop(
         &self,
