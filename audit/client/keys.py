@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 DEADLINE_MS, MOST_AHEAD_MS = 10_000, 1000
 OPERATOR, ORACLE, PUBLIC = 0, 1, 0xFFFF_FFFE
 
-_serial = itertools.count()
+_serial, _newest_ms = itertools.count(), 0
 
 
 class Signer:
@@ -27,7 +27,10 @@ class Signer:
 
 
 def new_key(age_ms: int = 0) -> bytes:
-    return (int(time.time() * 1000) - age_ms).to_bytes(6) + next(_serial).to_bytes(10)
+    """Keys of one age rise, even if the clock is set back."""
+    global _newest_ms
+    _newest_ms = max(_newest_ms, int(time.time() * 1000))
+    return (_newest_ms - age_ms).to_bytes(6) + next(_serial).to_bytes(10)
 
 
 def created_ms(key: bytes) -> int:

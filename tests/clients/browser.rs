@@ -159,6 +159,63 @@ async fn following_alice(venue: &Venue) -> Browser {
     browser
 }
 
+/// From now on, `sent` has the key of each message, and the venue's clock seems to stand still.
+const RECORD_KEYS: &str = "const real = fetch; let time_ms; window.sent = [];
+    window.fetch = async (url, how) => {
+        if (url.pathname === '/v1/actions') sent.push(JSON.parse(how.body).key);
+        const response = await real(url, how);
+        if (url.pathname !== '/v1/challenge') return response;
+        const answer = await response.json();
+        time_ms = answer.time_ms - time_ms < 3000 ? time_ms : answer.time_ms;
+        return Response.json({ ...answer, time_ms });
+    }";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn enter_logs_in_without_an_order_and_never_repeats_one() {
+    let venue = Venue::start().await;
+    let (alice, browser) = (venue.login("alice", 0).await, following_alice(&venue).await);
+    let bob = hex::encode(venue.key("bob").to_bytes());
+    let is_sending = || browser.run("return document.querySelector('button').disabled") == true;
+    browser.run(RECORD_KEYS);
+    browser.run("const it = document.forms[0].elements; it.size.value = '0.001'; it.price.value = '49000'");
+    browser.run("document.forms[0].elements.price.focus()");
+    browser.press_enter(0);
+    browser.await_text("#orders", "at 49000");
+    browser.await_text("#outcome", "Placed");
+    browser.run("document.forms[0].elements.price.focus()");
+    browser.press_enter(7);
+    assert!(!is_sending(), "a second press places again");
+
+    for field in ["secret", "account"] {
+        browser.run(&format!(
+            "const it = document.forms[0].elements; it.size.value = '0.001'; it.secret.value = '{bob}';
+             it.account.value = 1; it.{field}.focus()"
+        ));
+        browser.press_enter(0);
+        assert!(!is_sending(), "Enter in the {field} places an order");
+        browser.await_text("#orders", "No open orders");
+    }
+    assert_eq!(browser.run("return sent.length"), 1);
+    catch_up(&alice).await;
+    assert_eq!(alice.open_orders(ALICE).await.unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pages_keys_rise_within_a_millisecond() {
+    let venue = Venue::start().await;
+    let browser = following_alice(&venue).await;
+    browser.run(RECORD_KEYS);
+    for _ in 0..10 {
+        browser.run(
+            "const it = document.forms[0].elements; it.size.value = '0.001'; it.price.value = '49000';
+             document.forms[0].requestSubmit()",
+        );
+        browser.await_text("#outcome", "Placed");
+    }
+    let keys: Vec<String> = serde_json::from_value(browser.run("return [...new Set(sent)]")).unwrap();
+    assert!(keys.len() == 10 && keys.is_sorted(), "{keys:?}");
+}
+
 fn command(venue: &Venue, words: &str) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
     command.args(words.split(' ')).env("TIDEWATER_DIR", venue.path()).current_dir(venue.path());

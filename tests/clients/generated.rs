@@ -17,3 +17,13 @@ async fn generated_python_and_typescript_clients_trade_with_each_other() {
     catch_up(&bob).await;
     assert_eq!(bob.account(BOB).await.unwrap().positions[0].size, 3);
 }
+
+#[tokio::test]
+async fn the_audits_keys_rise_while_its_clock_stands_or_falls() {
+    let script = "import time; from audit.client.keys import new_key
+time.time = iter([100, 100, 99, 101]).__next__
+keys = [new_key() for _ in range(4)]
+assert keys == sorted(set(keys))";
+    let mut python = Command::new(installed("audit").join("bin/python"));
+    succeeds(python.args(["-B", "-c", script]).current_dir(env!("CARGO_MANIFEST_DIR"))).await;
+}

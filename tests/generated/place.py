@@ -3,10 +3,10 @@
 import hashlib
 import ssl
 import sys
-import uuid
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from keys import rising_keys
 from venue import AuthenticatedClient, Client, models
 from venue.api.default import challenge, login, submit, tickers
 
@@ -25,7 +25,11 @@ alice = AuthenticatedClient(token=login.sync(client=public, body=body).token, **
 
 order = models.Order(account=0, market="BTC-PERP", side=models.Side.SELL, size="0.003", price="50005")
 action = models.ActionPlace(type_=models.ActionPlaceType.PLACE, order=order)
-key = uuid.UUID(f"{hello.time_ms:012x}7{uuid.uuid4().hex[13:]}")
-placed = submit.sync(client=alice, body=models.Submission(key=key, action=action))
+keys = rising_keys(hello.time_ms)
+placed = submit.sync(client=alice, body=models.Submission(key=next(keys), action=action))
 assert placed.outcome.effect.resting == "0.003", placed
 assert tickers.sync(client=alice, market="BTC-PERP").tickers[0].ask.price == "50005"
+
+made = [next(keys) for _ in range(1_000)]
+assert made == sorted(set(made))
+assert {key.version for key in made} == {7}

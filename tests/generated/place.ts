@@ -1,10 +1,11 @@
-// Bob takes alice's ask, with nothing but the generated types.
+// Bob takes alice's ask, and then bids and cancels, with nothing but the generated types.
 
 import assert from "node:assert/strict";
-import { createHash, createPrivateKey, createPublicKey, randomUUID, sign } from "node:crypto";
+import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import createClient from "openapi-fetch";
-import type { paths } from "./venue.js";
+import { risingKeys } from "./keys.js";
+import type { components, paths } from "./venue.js";
 
 const [gateway, folder] = process.argv.slice(2);
 const venue = createClient<paths>({ baseUrl: `https://${gateway}` });
@@ -19,13 +20,20 @@ const public_key = createPublicKey(secret).export({ format: "der", type: "spki" 
 const signature = sign(null, message, secret).toString("hex");
 const { token } = (await venue.POST("/v1/login", { body: { public_key, challenge, signature } })).data!;
 
-const time = time_ms.toString(16).padStart(12, "0");
-const { data } = await venue.POST("/v1/actions", {
-  headers: { authorization: `Bearer ${token}` },
-  body: {
-    key: `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`,
-    action: { type: "place", order: { account: 1, market: "BTC-PERP", side: "buy", size: "0.003", price: "50010" } },
-  },
-});
+const nextKey = risingKeys(time_ms);
+const send = (action: components["schemas"]["Action"], key = nextKey()) =>
+  venue.POST("/v1/actions", { headers: { authorization: `Bearer ${token}` }, body: { key, action } });
+const bid = (size: string, price: string) =>
+  ({ type: "place", order: { account: 1, market: "BTC-PERP", side: "buy", size, price } }) as const;
+
+const { data } = await send(bid("0.003", "50010"));
 assert(data?.type === "outcome" && data.outcome.effect.type === "placed", JSON.stringify(data));
 assert.deepEqual([data.outcome.effect.filled, data.outcome.details?.average_price], ["0.003", "50005"]);
+
+// A cancel-all stops the orders that it overtakes, since their keys are smaller.
+const overtaken = Array.from({ length: 20 }, nextKey);
+await send({ type: "cancel_all" });
+for (const { data } of await Promise.all(overtaken.map(key => send(bid("0.001", "49000"), key)))) {
+  assert(data?.type === "outcome" && data.outcome.effect.type === "rejected", JSON.stringify(data));
+  assert.equal(data.outcome.effect.reason, "cancelled_first");
+}

@@ -49,3 +49,5 @@
 | A chain's cancel that was rejected as `Ambiguous` was called unknown | [ambiguous-chain-cancel-was-unknown](ambiguous-chain-cancel-was-unknown.md) |
 | Just after a failover, Python's refusal hid why a message was invalid | [refusal-hid-why-it-was-invalid](refusal-hid-why-it-was-invalid.md) |
 | Another client was told that a chain's cancel had run while an order rested | [half-done-cancel-had-run](half-done-cancel-had-run.md) |
+| The trading page placed an order when Enter was pressed to log in | [enter-placed-an-order](enter-placed-an-order.md) |
+| Orders outlived a cancel-all, with keys from the repository's own recipe | [recipes-keys-did-not-rise](recipes-keys-did-not-rise.md) |

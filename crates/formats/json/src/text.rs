@@ -55,7 +55,8 @@ impl Decimal {
     }
 }
 
-/// An idempotency key: a UUIDv7, whose first 48 bits are its creation time in Unix milliseconds.
+/// An idempotency key: a UUIDv7, whose first 48 bits are its creation time in Unix milliseconds. A sender's keys must
+/// rise, also within a millisecond: a cancel-all stops only the smaller keys that are still on their way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
 #[schema(value_type = String, format = "uuid", example = "01a2cd6e-7f10-7c3a-9d41-5b0e8f6a2c17")]
 pub struct Key(pub wire::Key);
