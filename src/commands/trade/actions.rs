@@ -400,7 +400,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             ));
             anyhow::bail!("the switch can no longer be renewed: {}", session.sender.renewal_refused().await);
         }
-        Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after) },
+        Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after), client: None },
         Command::Grant { agent, on, supervisor: true, .. } => {
             Action::GrantSupervisor { account: on.account, agent: session.sender_number(&agent).await? }
         }

@@ -216,6 +216,7 @@ impl Copies {
             entry,
             login.identity,
             if overdue || is_early { clock.max(entry.key.created()) } else { clock },
+            cx.venue.rules,
         )?;
         if is_cut {
             entry.action.keep_only_cancels();

@@ -1,19 +1,21 @@
 //! What can be refused without knowing the venue's state. The engine checks everything else.
 
 use tidewater_types::key::KEY_FUTURE_MS;
-use tidewater_types::orders::{MAX_CANCELS, MAX_SLOTS};
+use tidewater_types::orders::{AWAITS_FINALIZE, MAX_CANCELS, MAX_SLOTS};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Entry, Refusal, SenderId, UnixMillis, operators};
 
 use crate::limits::MAX_GRANT_MARKETS;
 
-/// `clock` is the venue's.
-pub fn check(entry: &Entry, identity: Identity, clock: UnixMillis) -> Result<(), Refusal> {
+/// `clock` and `rules` are the venue's.
+pub fn check(entry: &Entry, identity: Identity, clock: UnixMillis, rules: Rules) -> Result<(), Refusal> {
     if entry.key.created() > clock + KEY_FUTURE_MS {
         return Err(Refusal::KeyInFuture);
     }
     let fault = match &entry.action {
         _ if entry.sender == SenderId::READER => "the reader can send no message".to_owned(),
+        action if !action.is_known_under(rules) => AWAITS_FINALIZE.to_owned(),
         // These two bypass admission, so from anyone else they would be a way round the fair share.
         Action::Operate(_) if !entry.sender.operates() => "only the operator may do this".to_owned(),
         action if operators::NUMBERS.contains(&entry.sender.0) && !matches!(action, Action::Operate(_)) => {

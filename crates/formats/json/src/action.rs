@@ -71,6 +71,10 @@ pub enum Action {
         #[serde(deserialize_with = "Option::deserialize")]
         #[schema(required)]
         at_ms: Option<u64>,
+        /// A number that gives this client a switch of its own, which the sender's other clients do not move. Without it, a
+        /// null `at_ms` disarms all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        client: Option<u32>,
     },
     /// Lets `agent` trade `account` from the next block on. No `markets` means all of them.
     Grant {
@@ -310,7 +314,10 @@ impl Action {
                 market: market.as_deref().map(|symbol| catalog.id(symbol)).transpose()?,
                 agent: agent.map(SenderId),
             },
-            Self::DeadMan { at_ms } => A::DeadMan { at: *at_ms },
+            &Self::DeadMan { at_ms, client: None } => A::DeadMan { at: at_ms },
+            &Self::DeadMan { at_ms, client: Some(client) } => {
+                wire::orders::ClientSwitch { client, at: at_ms }.into()
+            }
             Self::Grant { account, agent, markets, expires_ms, limits } => {
                 let (account, agent, expires) = (AccountId(*account), SenderId(*agent), *expires_ms);
                 let markets = each(markets, |symbol| catalog.id(symbol))?;
@@ -382,7 +389,8 @@ impl Action {
                 market: market.map(|market| catalog.symbol(market)).transpose()?,
                 agent: agent.map(|agent| agent.0),
             },
-            A::DeadMan { at } => Self::DeadMan { at_ms: *at },
+            A::DeadMan { at } => Self::DeadMan { at_ms: *at, client: None },
+            A::ClientDeadMan(it) => Self::DeadMan { at_ms: it.0.at, client: Some(it.0.client) },
             A::Grant { account, agent, markets, expires } => Self::Grant {
                 account: account.0,
                 agent: agent.0,

@@ -11,6 +11,7 @@ use crate::later::Delimited;
 use crate::margin::{LeverageChoice, MarginMove, MarketTiers};
 use crate::orders::{Ladder, LimitedGrant, Placement, Protection};
 use crate::quick::{Cursor, MOST_BYTES};
+use crate::seal::Rules;
 use crate::venue::{Budgets, MarketSpec};
 use crate::{AccountId, HolderId, Key, MarketId, Money, Price, PublicKey, SenderId, Size, UnixMillis};
 
@@ -84,7 +85,8 @@ pub enum Action {
         market: Option<MarketId>,
         agent: Option<SenderId>,
     },
-    /// Cancels all of the sender's orders once the venue's clock passes `at`. `None` disarms it.
+    /// Cancels all of the sender's orders once the venue's clock passes `at`. `None` disarms it, and the switches of the
+    /// sender's clients too.
     DeadMan {
         at: Option<UnixMillis>,
     },
@@ -147,6 +149,8 @@ pub enum Action {
     PlaceUntil(Box<Delimited<crate::orders::Expiring>>),
     /// Says whether all of the sender's accounts count as one for [`SelfTrade`].
     PreventSelfTrades(Delimited<bool>),
+    /// As `DeadMan`, with a switch for each client of the sender.
+    ClientDeadMan(Delimited<crate::orders::ClientSwitch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -236,7 +240,7 @@ impl Action {
             Self::Revoke { .. } | Self::RetireKey { .. } | Self::CancelAll { .. } | Self::DeadMan { .. } => {
                 Some(Class::Exit)
             }
-            Self::Protect(_) | Self::SetSigner(_) => Some(Class::Exit),
+            Self::Protect(_) | Self::SetSigner(_) | Self::ClientDeadMan(_) => Some(Class::Exit),
             Self::Cancel { .. } | Self::CancelMany { .. } | Self::CancelLabelled(_) => Some(Class::Cancel),
             Self::Quote(ladder) if ladder.cancels_only || ladder.quotes().next().is_none() => {
                 Some(Class::Cancel)
@@ -254,6 +258,12 @@ impl Action {
             }
             Self::Prices(_) | Self::Operate(_) => None,
         }
+    }
+
+    /// Whether an engine that runs these rules can decode it. Any other takes it for the end of its batch.
+    #[inline]
+    pub fn is_known_under(&self, rules: Rules) -> bool {
+        rules >= Rules::V6 || !matches!(self, Self::ClientDeadMan(_))
     }
 
     /// Tells a retry from a key that was reused for other content.

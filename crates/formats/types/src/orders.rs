@@ -12,6 +12,10 @@ use crate::{
 pub const MAX_CANCELS: usize = 200;
 /// The slots on each side of a [`Ladder`].
 pub const MAX_SLOTS: usize = 32;
+/// The most [`ClientSwitch`]es that one sender may have armed, besides its plain one.
+pub const MAX_CLIENT_SWITCHES: usize = 64;
+/// Why a gateway refuses an action that is newer than the venue's rules.
+pub const AWAITS_FINALIZE: &str = "this action is known only once the venue's upgrade has been finalized";
 /// The longest window of a [`Protection`].
 pub const MAX_WINDOW_MS: u32 = 60_000;
 
@@ -196,6 +200,21 @@ pub struct Supervisor {
 impl From<Supervisor> for Action {
     fn from(supervisor: Supervisor) -> Self {
         Self::GrantSupervisor(crate::later::Delimited(supervisor))
+    }
+}
+
+/// The dead-man switch of one of a sender's clients. No other client moves it, and it ends all of the sender's orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClientSwitch {
+    /// A number that the client chooses. 0 names the switch that [`Action::DeadMan`] sets.
+    pub client: u32,
+    /// `None` disarms it.
+    pub at: Option<UnixMillis>,
+}
+
+impl From<ClientSwitch> for Action {
+    fn from(switch: ClientSwitch) -> Self {
+        Self::ClientDeadMan(crate::later::Delimited(switch))
     }
 }
 

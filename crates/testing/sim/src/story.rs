@@ -460,6 +460,7 @@ impl<'a> Story<'a> {
         coverage.add("stops fired", witness.stops_fired);
         coverage.add("payments approved", witness.approvals.count);
         coverage.add("dead-man switches fired", witness.switch.times_fired);
+        coverage.add("clients' switches fired", witness.switch.times_fired_apart);
         let check = || {
             let (headers, blocks) = witness.finish()?;
             tidewater_check::check(&History {

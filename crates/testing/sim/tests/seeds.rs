@@ -22,6 +22,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "changes of leader",
         "cold starts",
         "dead-man switches fired",
+        "clients' switches fired",
         "disks damaged",
         "disks rolled back",
         "disks wiped",

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::Removal;
+use tidewater_types::orders::ClientSwitch;
 use tidewater_types::{AccountId, HolderId, Key, Rejection, SenderId, UnixMillis};
 
 use super::Access;
@@ -18,10 +19,14 @@ impl Access {
         &mut self,
         sender: SenderId,
         key: Key,
-        at: Option<UnixMillis>,
+        switch: ClientSwitch,
         latest_heeded: UnixMillis,
     ) -> Result<(), Rejection> {
-        self.senders.set_dead_man(sender, key, at, latest_heeded)
+        self.senders.set_dead_man(sender, key, switch, latest_heeded)
+    }
+
+    pub fn disarm_clients(&mut self, sender: SenderId, key: Key) {
+        self.senders.disarm_clients(sender, key);
     }
 
     /// Disarms and returns the due switch whose turn it is.
@@ -43,11 +48,9 @@ impl Access {
         self.senders.switches.any_due() || self.grants.any_due()
     }
 
-    /// Disarms the sender's switch if it is overdue, and returns its time.
+    /// Disarms the sender's switches that are overdue, and returns the latest of their times.
     pub fn take_overdue_switch(&mut self, sender: SenderId) -> Option<UnixMillis> {
-        let at = self.overdue_switch(sender)?;
-        self.senders.move_switch(sender, None);
-        Some(at)
+        self.senders.take_switches_before(sender, self.overdue_before)
     }
 
     /// Ends the grant if it is overdue, and says so.
@@ -71,7 +74,7 @@ impl Access {
     }
 
     fn overdue_switch(&self, sender: SenderId) -> Option<UnixMillis> {
-        self.senders.overdue_switch(sender).filter(|&at| at < self.overdue_before)
+        self.senders.switch_before(sender, self.overdue_before)
     }
 
     pub fn is_grant_overdue(&self, account: AccountId, agent: SenderId) -> bool {

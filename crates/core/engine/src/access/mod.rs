@@ -1,5 +1,6 @@
 //! Who may do what: senders and their public keys, grants, freezes, dead-man switches, protection and fees.
 
+mod client_switches;
 mod due;
 mod fees;
 mod grants;
@@ -12,6 +13,7 @@ mod references;
 mod registry;
 mod senders;
 mod spending;
+mod switches;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,6 +66,7 @@ pub struct Access {
 impl Access {
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("senders", &mut self.senders.table);
+        visit("client_switches", &mut self.senders.clients.table);
         visit("links", &mut self.links.table);
         visit("protectors", &mut self.protectors.table);
         visit("operators", &mut self.operators);
@@ -77,7 +80,7 @@ impl Access {
     }
 
     pub fn derive(&mut self, accounts: &Accounts, now: UnixMillis) {
-        self.senders = Senders::restore(mem::take(&mut self.senders.table));
+        self.senders = Senders::restore(mem::take(&mut self.senders));
         self.links = Links::restore(&self.links.table);
         self.protectors = Protectors::restore(mem::take(&mut self.protectors.table));
         self.grants = Grants::restore(&mut self.grants, |account| accounts[account].owner);
@@ -113,6 +116,7 @@ impl Access {
 
     /// Drops the rows that can no longer bar anything. Call only between blocks.
     pub fn forget(&mut self, now: UnixMillis, keeps_former_agents: bool) {
+        self.senders.clients.forget(now);
         self.links.forget(now);
         self.grants.forget(now, keeps_former_agents);
     }

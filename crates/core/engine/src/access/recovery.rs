@@ -1,19 +1,14 @@
 //! What is kept while a customer recovers from a stolen key. `messages::recovery` has the steps.
 
-use tidewater_types::{Key, SenderId};
+use tidewater_types::SenderId;
 
 use super::Access;
 use super::registry::{Fact, Subject};
 
 impl Access {
-    pub fn has_switch(&self, sender: SenderId) -> bool {
-        self.senders.table[sender.0].dead_man.is_some()
-    }
-
     /// Also leaves the owner as if it had never set a switch or protection.
     pub fn begin_recovery(&mut self, owner: SenderId) {
-        self.senders.move_switch(owner, None);
-        self.senders.table.update(owner.0, |row| row.dead_man_key = Key::default());
+        self.senders.forget_switches(owner);
         self.protectors.forget(owner);
         self.registry.put(Fact::Recovery { owner, trusted_from: SenderId(self.senders.len() as u32) });
     }

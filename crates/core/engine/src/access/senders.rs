@@ -1,9 +1,10 @@
-//! Registered public keys, and their dead-man switches.
+//! Registered public keys.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
+use super::client_switches::{ClientSwitches, SwitchRow};
 use crate::clock::Timers;
 use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
 use crate::store::{Bits, Keyed, Numbered, Row, Table};
@@ -33,7 +34,9 @@ impl Row for Sender {}
 #[derive(Default)]
 pub struct Senders {
     pub table: Table<Sender>,
-    pub switches: Timers<SenderId>,
+    pub clients: ClientSwitches,
+    /// By sender and client.
+    pub switches: Timers<(SenderId, u32)>,
     /// How many of them are minted keys.
     minted: usize,
     /// Which are. Any other is its own holder, and its row need not be read for that.
@@ -41,16 +44,20 @@ pub struct Senders {
 }
 
 impl Senders {
-    pub fn restore(table: Table<Sender>) -> Self {
+    pub fn restore(Self { table, clients, .. }: Self) -> Self {
         let (mut switches, mut minted_keys) = (Timers::default(), Bits::default());
         for Sender { identity, dead_man, .. } in table.iter() {
-            dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, identity.sender));
+            dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, (identity.sender, 0)));
             if identity.holder.0 != identity.sender.0 {
                 minted_keys.insert(identity.sender.0);
             }
         }
+        for &SwitchRow { sender, client, at, .. } in clients.table.sorted() {
+            at.into_iter()
+                .for_each(|at| switches.insert(table[sender.0].identity.holder, at, (sender, client)));
+        }
         let minted = table.iter().map(|sender| sender.minted as usize).sum();
-        Self { table, switches, minted, minted_keys }
+        Self { table, clients: ClientSwitches::restore(clients.table), switches, minted, minted_keys }
     }
 
     pub fn len(&self) -> usize {
@@ -120,41 +127,6 @@ impl Senders {
         let dead_man_key = Key::default();
         self.table.insert(Sender { public_key, identity, minted: 0, dead_man: None, dead_man_key });
         Ok(identity.sender)
-    }
-
-    pub fn set_dead_man(
-        &mut self,
-        sender: SenderId,
-        key: Key,
-        at: Option<UnixMillis>,
-        latest_heeded: UnixMillis,
-    ) -> Result<(), Rejection> {
-        let row = &self.table[sender.0];
-        if key < row.dead_man_key && row.dead_man_key.created() <= latest_heeded {
-            return Err(Rejection::Superseded);
-        }
-        self.move_switch(sender, at);
-        self.table.update(sender.0, |row| row.dead_man_key = key);
-        Ok(())
-    }
-
-    /// Disarms and returns the due switch whose turn it is.
-    pub fn pop_dead_man(&mut self, turn: &mut HolderId) -> Option<(UnixMillis, SenderId)> {
-        self.switches.next(turn).inspect(|&(_, sender)| self.move_switch(sender, None))
-    }
-
-    /// The time of the sender's switch, if it is due and waits for its turn.
-    #[inline]
-    pub fn overdue_switch(&self, sender: SenderId) -> Option<UnixMillis> {
-        let row = self.switches.any_due().then(|| self.table.get(sender.0))??;
-        row.dead_man.filter(|&at| self.switches.has_passed(at))
-    }
-
-    pub(super) fn move_switch(&mut self, sender: SenderId, at: Option<UnixMillis>) {
-        let holder = self.table[sender.0].identity.holder;
-        let before = self.table.update(sender.0, |row| std::mem::replace(&mut row.dead_man, at));
-        before.into_iter().for_each(|before| self.switches.remove(holder, before, sender));
-        at.into_iter().for_each(|at| self.switches.insert(holder, at, sender));
     }
 }
 

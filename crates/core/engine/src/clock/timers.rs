@@ -23,7 +23,6 @@ pub struct Timers<Id> {
     /// Each holder is in one of these two, by its earliest timer.
     upcoming: BTreeSet<(UnixMillis, HolderId)>,
     due: BTreeSet<HolderId>,
-    /// A timer is due if its time is before this.
     now: UnixMillis,
 }
 
@@ -55,6 +54,12 @@ impl<Id: Copy + Ord> Timers<Id> {
     pub fn passed_since(&self, first: (UnixMillis, Id)) -> Option<impl Iterator<Item = Id>> {
         let its = move |holder| self.by_holder[holder].range(first..).take_while(|it| it.0 < self.now);
         (self.due.len() <= FEW_HOLDERS).then(|| self.due.iter().flat_map(its).map(|it| it.1))
+    }
+
+    /// A timer is due if its time is before this.
+    #[inline]
+    pub fn now(&self) -> UnixMillis {
+        self.now
     }
 
     /// Whether this time had passed at the last [`advance`](Self::advance).

@@ -41,6 +41,7 @@ impl Phase {
             Action::Cancel { .. }
             | Action::CancelAll { .. }
             | Action::DeadMan { .. }
+            | Action::ClientDeadMan(_)
             | Action::RetireKey { .. }
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),

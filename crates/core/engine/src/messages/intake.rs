@@ -113,7 +113,8 @@ impl Engine {
             for _ in 0..plain.max(1) {
                 reader.is_at_end();
                 // Every node holds the same bytes, so all stop at the same entry of a malformed body.
-                let Ok(routed) = Routed::deserialize(&mut reader.body) else {
+                let routed = Routed::deserialize(&mut reader.body).ok();
+                let Some(routed) = routed.filter(|it| it.entry.action.is_known_under(self.rules())) else {
                     (reader.body, applied.malformed) = (&[], applied.malformed + 1);
                     break;
                 };

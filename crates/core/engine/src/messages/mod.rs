@@ -202,8 +202,9 @@ impl Engine {
             Action::PreventSelfTrades(it) => {
                 (None, done(self.trading().prevent_self_trades(sender, key, it.0)))
             }
-            Action::DeadMan { at } => {
-                (None, done(self.access.set_dead_man(sender, key, at, self.latest_heeded())))
+            Action::DeadMan { at } => (None, done(self.set_plain_switch(sender, key, at))),
+            Action::ClientDeadMan(it) => {
+                (None, done(self.access.set_dead_man(sender, key, it.0, self.latest_heeded())))
             }
             Action::Grant { account, agent, ref markets, expires } => (
                 Some(account),

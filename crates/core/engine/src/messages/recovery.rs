@@ -17,7 +17,7 @@ impl Engine {
 
     pub(super) fn begin_recovery(&mut self, owner: SenderId) {
         // Orders on an account that is not frozen must not outlive the switch that guarded them.
-        if self.access.has_switch(owner) {
+        if self.access.senders().has_switch(owner) {
             self.trading().sweep_all(Scope::of_sender(owner), Removal::DeadMan);
         }
         self.access.begin_recovery(owner);

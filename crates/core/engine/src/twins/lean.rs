@@ -82,14 +82,15 @@ fn flurry(traffic: &mut Traffic) -> Vec<Routed> {
 }
 
 /// One twin decodes every entry, loads nothing ahead and never takes the short way. Returns how many the other did.
-/// That one is restored now and then, which empties its caches. Some begin under rules 4.
+/// That one is restored now and then, which empties its caches. Some begin under rules 5.
 fn compare(seed: u64, crew: impl Fn() -> Crew, blocks: usize) -> u64 {
     let mut rough = Rough::new(seed);
-    let rules = if seed % 7 == 6 { Rules::V4 } else { Rules::NEWEST };
+    let rules = if seed % 7 == 6 { Rules::V5 } else { Rules::NEWEST };
     let [mut lean, mut full] = [(); 2].map(|()| Engine::under(rules, &genesis()));
     let (mut taken, mut is_restored) = (0, false);
     lean.set_crew(crew());
     for block in 0..blocks {
+        rough.traffic.rules = lean.rules();
         let Input { mut commits, epoch, seal } = rough.block();
         commits.extend((block > 0).then(|| (rough.traffic.now, flurry(&mut rough.traffic))));
         for (time, batch) in commits {
@@ -121,7 +122,7 @@ fn compare(seed: u64, crew: impl Fn() -> Crew, blocks: usize) -> u64 {
             lean = restored(&lean.snapshot());
             lean.set_crew(crew());
         }
-        if lean.rules() == Rules::V4 && rough.traffic.one_in(60) {
+        if lean.rules() == Rules::V5 && rough.traffic.one_in(60) {
             [&mut lean, &mut full].into_iter().for_each(|engine| engine.adopt(Rules::NEWEST));
         }
     }

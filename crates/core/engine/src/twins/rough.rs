@@ -47,6 +47,7 @@ fn meets_a_budget(action: &Action, now: UnixMillis) -> bool {
         Action::GrantSupervisor(it) => is_stranger(it.0.agent),
         Action::GrantWithin(ref grant) => is_stranger(grant.agent),
         Action::DeadMan { at } => at.is_some_and(|at| at < now),
+        Action::ClientDeadMan(it) => it.0.at.is_some_and(|at| at < now),
         _ => false,
     }
 }
@@ -184,7 +185,9 @@ impl Rough {
                 let grant = |agent| Action::Grant { account, agent, markets: markets.clone(), expires };
                 (6..9).map(|agent| (owner, grant(SenderId(agent)))).collect()
             }
-            31 => (2..9).map(|sender| (SenderId(sender), Action::DeadMan { at: Some(soon) })).collect(),
+            31 => (2..9)
+                .map(|sender| (SenderId(sender), self.traffic.switch(self.blocks % 4, Some(soon))))
+                .collect(),
             32..36 => operate(Operation::Deposit { account, amount: Money(1 << (12 + self.below(10))) }),
             36 => operate(Operation::Admin(Admin::Freeze { account, frozen: self.traffic.one_in(5) })),
             37 if self.traffic.one_in(10) => vec![(owner, Action::RetireKey { agent: SenderId(9) })],

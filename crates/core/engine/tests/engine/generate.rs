@@ -27,6 +27,8 @@ const SENDERS: u32 = 9;
 pub struct Traffic {
     pub rng: Xoshiro256PlusPlus,
     pub now: u64,
+    /// It sends only what these know.
+    pub rules: seal::Rules,
     /// Prices, sizes and money are all near their limits.
     huge: bool,
     /// Accounts have leverage, fees and supervisors of their own, and markets have tiers.
@@ -57,6 +59,7 @@ impl Traffic {
         Self {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             now: START,
+            rules: seal::Rules::NEWEST,
             huge,
             has_own_terms: !seed.is_multiple_of(3),
             has_named_operators: seed % 5 == 4,
@@ -91,6 +94,12 @@ impl Traffic {
 
     fn maybe<T>(&mut self, make: impl FnOnce(&mut Self) -> T) -> Option<T> {
         self.one_in(2).then(|| make(self))
+    }
+
+    /// Client 3 and later ones send the plain message, as all do under rules that know no other.
+    pub fn switch(&self, client: u32, at: Option<UnixMillis>) -> Action {
+        let own = Action::from(orders::ClientSwitch { client, at });
+        if client < 3 && own.is_known_under(self.rules) { own } else { Action::DeadMan { at } }
     }
 
     pub fn tick(&mut self) -> u64 {
@@ -601,7 +610,10 @@ impl Traffic {
                 let (account, agent) = (self.maybe(|_| account), self.one_in(4).then_some(agent));
                 (trader, Action::CancelAll { account, market: self.maybe(Self::market), agent })
             }
-            25 => (trader, Action::DeadMan { at: self.maybe(Self::time) }),
+            25 => {
+                let at = self.maybe(Self::time);
+                (trader, self.switch(self.made.len() as u32 % 5, at))
+            }
             26..31 => {
                 let markets = (0..self.pick(&[0, 0, 1, 3])).map(|_| self.market()).collect();
                 (owner, Action::Grant { account, agent, markets, expires: self.maybe(Self::time) })

@@ -35,7 +35,8 @@ impl Heartbeats {
 
     pub fn poll(&mut self, serving: bool, anchor: &Anchor, notices: &Notices, out: &mut Outbox) {
         let (height, time, clock, shards) = (anchor.height, anchor.time, anchor.seal.clock, anchor.dealt());
-        let rules = anchor.required_rules();
+        // Gateways go by the rules in effect, since an engine of the rules before could not decode what the next allow.
+        let rules = anchor.rules;
         let (was_serving, told_height, told_clock, told_shards, told_rules) =
             std::mem::replace(&mut self.told, (serving, height, clock, shards, rules));
         let changed = (serving, clock, shards, rules) != (was_serving, told_clock, told_shards, told_rules);
@@ -46,7 +47,10 @@ impl Heartbeats {
             return;
         }
         if advanced && !self.followers.is_empty() {
-            out.multicast(self.followers.iter().copied(), ToExecutor::Reached(height, rules));
+            out.multicast(
+                self.followers.iter().copied(),
+                ToExecutor::Reached(height, anchor.required_rules()),
+            );
         }
         for (&gateway, greeted) in &mut self.gateways {
             let has_news = !std::mem::replace(greeted, true) || changed;

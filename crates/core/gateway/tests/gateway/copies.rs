@@ -114,6 +114,22 @@ fn retries_of_keys_that_ran_cannot_fill_the_gateway() {
 }
 
 #[test]
+fn a_clients_switch_reaches_no_worker_until_the_engine_can_decode_it() {
+    let mut rig = Rig::new();
+    let cancel = rig.submit_cancel(1);
+    rig.submission();
+    let action = orders::ClientSwitch { client: 7, at: None }.into();
+    let entry = Entry { key: Key::new(cancel.key.created(), 77), action, ..cancel };
+    rig.submit(2, &entry);
+    assert_eq!(rig.verdicts(), [(2, Verdict::Refused(Refusal::Invalid(orders::AWAITS_FINALIZE.into())))]);
+    assert_eq!(rig.submissions, []);
+
+    rig.hear(executor(0), ToGateway::Required(seal::Rules::V6));
+    rig.submit(3, &entry);
+    rig.submission();
+}
+
+#[test]
 fn copies_of_one_key_share_its_outcome_unless_their_content_differs() {
     let mut rig = Rig::new();
     let entry = rig.submit_cancel(1);

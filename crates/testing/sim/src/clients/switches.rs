@@ -1,23 +1,33 @@
-//! Cancel on disconnect in a storm: one agent keeps its dead-man switch just ahead, so faults and its own silences fire it.
+//! Cancel on disconnect in a storm: one agent keeps its dead-man switches just ahead, so faults and its own silences fire them.
+
+use std::collections::BTreeMap;
 
 use tidewater_types::block::{Block, Record};
+use tidewater_types::orders::ClientSwitch;
 use tidewater_types::*;
 
 pub const AGENT: SenderId = SenderId(6);
 const TIMEOUT_MS: u64 = 150;
 
 pub fn renewal(key: Key) -> (SenderId, Action) {
-    (AGENT, Action::DeadMan { at: Some(key.created() + TIMEOUT_MS) })
+    let at = Some(key.created() + TIMEOUT_MS);
+    match key.0[15] % 3 {
+        0 => (AGENT, Action::DeadMan { at }),
+        client => (AGENT, ClientSwitch { client: client.into(), at }.into()),
+    }
 }
 
 /// Reads the blocks in order, for what the SDKs count on: once a switch has passed, no order from before its time trades.
 #[derive(Default)]
 pub struct Switch {
-    at: Option<UnixMillis>,
+    /// By client, with the key that set each.
+    armed: BTreeMap<u32, (Key, UnixMillis)>,
     passed: UnixMillis,
     /// Reduce-only stops outlast it.
     spared: Vec<Key>,
     pub times_fired: u64,
+    /// Those of them that were a client's own, while another was armed.
+    pub times_fired_apart: u64,
 }
 
 impl Switch {
@@ -27,7 +37,13 @@ impl Switch {
             match record {
                 Record::Ran { entry: Entry { sender: AGENT, key, action }, effect: Effect::Done, .. } => {
                     match action {
-                        Action::DeadMan { at } => self.at = at,
+                        Action::DeadMan { at: None } => {
+                            self.armed.retain(|&client, it| client != 0 && it.0 > key)
+                        }
+                        Action::DeadMan { at: Some(at) } => _ = self.armed.insert(0, (key, at)),
+                        Action::ClientDeadMan(it) => {
+                            self.armed.extend(it.0.at.map(|at| (it.0.client, (key, at))))
+                        }
                         Action::PlaceStop(stop) if stop.0.order.reduce_only => self.spared.push(key),
                         _ => {}
                     }
@@ -38,8 +54,9 @@ impl Switch {
                 _ => {}
             }
         }
-        if let Some(at) = self.at.take_if(|at| *at < block.header.time) {
+        for (client, (_, at)) in Vec::from_iter(self.armed.extract_if(.., |_, it| it.1 < block.header.time)) {
             (self.passed, self.times_fired) = (self.passed.max(at), self.times_fired + 1);
+            self.times_fired_apart += u64::from(client != 0 && !self.armed.is_empty());
         }
         traded.retain(|it| {
             it.sender == AGENT && it.key.created() < self.passed && !self.spared.contains(&it.key)

@@ -69,13 +69,29 @@ impl Exchange {
         Effect::Swept { orders: (stops + swept.len()) as u32 }
     }
 
+    fn set_switch(&mut self, switch: (SenderId, u32), key: Key, at: Option<u64>) -> Result<(), Rejection> {
+        let latest = self.dead_men.get(&switch).map(|it| it.0).max(self.disarmed_all.get(&switch.0).copied());
+        ensure(latest <= Some(key), Superseded)?;
+        self.dead_men.insert(switch, (key, at));
+        Ok(())
+    }
+
     pub fn run_timers(&mut self) {
-        let mut switches: Vec<_> =
-            self.dead_men.iter().filter_map(|(&sender, (_, at))| Some(((*at)?, sender))).collect();
-        switches.retain(|&(at, _)| at < self.now);
-        for (at, sender) in in_turns(switches, |sender| self.senders[sender.0 as usize].1) {
-            self.dead_men.get_mut(&sender).unwrap().1 = None;
-            self.cancel_alls.push((Some(sender), None, None, Key::new(at, 0)));
+        // A sender's switches that are due fire as one, in the turn of the earliest.
+        let mut due = std::collections::BTreeMap::<_, Vec<u64>>::new();
+        for (&(sender, _), (_, at)) in &mut self.dead_men {
+            if let Some(at) = at.take_if(|at| *at < self.now) {
+                due.entry(sender).or_default().push(at);
+            }
+        }
+        let switches = due.iter().map(|(&sender, times)| (*times.iter().min().unwrap(), sender)).collect();
+        for (_, sender) in in_turns(switches, |sender| self.senders[sender.0 as usize].1) {
+            self.cancel_alls.push((
+                Some(sender),
+                None,
+                None,
+                Key::new(*due[&sender].iter().max().unwrap(), 0),
+            ));
             self.sweep(Removal::DeadMan, |open| open.name.sender == sender);
         }
         let mut expiries: Vec<_> =
@@ -181,9 +197,14 @@ impl Exchange {
                 self.as_one.insert(sender, (key, choice.0));
             }
             Action::DeadMan { at } => {
-                ensure(self.dead_men.get(&sender).is_none_or(|&(latest, _)| latest <= key), Superseded)?;
-                self.dead_men.insert(sender, (key, at));
+                self.set_switch((sender, 0), key, at)?;
+                if at.is_none() {
+                    self.disarmed_all.insert(sender, key);
+                    let switches = self.dead_men.range_mut((sender, 0)..=(sender, u32::MAX));
+                    switches.filter(|(_, it)| it.0 < key).for_each(|(_, it)| it.1 = None);
+                }
             }
+            Action::ClientDeadMan(it) => self.set_switch((sender, it.0.client), key, it.0.at)?,
             Action::Grant { account, agent, mut markets, expires } => {
                 markets.iter().try_for_each(|&market| self.check_market(market))?;
                 ensure(expires.unwrap_or(u64::MAX) >= self.now, OutOfRange)?;
