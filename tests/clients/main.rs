@@ -9,6 +9,7 @@ mod cli;
 mod customers;
 mod discarded;
 mod failover;
+mod figures;
 mod generated;
 mod http;
 mod hyperliquid;

@@ -84,3 +84,5 @@
 | A store that hung or was down went unseen until the next span | [store-was-down-unseen](store-was-down-unseen.md) |
 | `backup` never ended, and `finalize` did nothing and exited 0, beside one stray machine | [commands-believed-a-stray](commands-believed-a-stray.md) |
 | `status` advised moving the data of a worker that had long followed its primary | [stale-advice-to-move-data](stale-advice-to-move-data.md) |
+| `trace` charged a gateway's stall to the customer | [trace-hid-a-gateways-stall](trace-hid-a-gateways-stall.md) |
+| A throttled maker was shown as not throttled, and its figures jumped | [throttled-maker-shown-as-admitted](throttled-maker-shown-as-admitted.md) |

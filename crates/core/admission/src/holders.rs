@@ -194,6 +194,16 @@ impl Holders {
         is_quiet
     }
 
+    /// Whether the next [`roll`](Self::roll) ends a period.
+    pub fn is_period_over(&self, now_us: Micros) -> bool {
+        self.periods.is_due(now_us)
+    }
+
+    /// What the holder has offered at all replicas in this period.
+    pub fn offered_in_period(&self, holder: HolderId) -> u32 {
+        self.holders.get(holder).filter(|&(_, is_current)| is_current).map_or(0, |(it, _)| it.offered.young)
+    }
+
     /// What the holder offers at all replicas.
     pub fn offered_per_s(&self, now_us: Micros, holder: HolderId) -> f64 {
         let Some((Holder { offered, .. }, is_current)) = self.holders.get(holder) else { return 0.0 };

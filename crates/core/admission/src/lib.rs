@@ -8,6 +8,7 @@
 //!
 //! Nothing here is replicated state, so floating point is safe.
 
+mod averages;
 mod capacity;
 mod costs;
 mod curve;
@@ -37,6 +38,7 @@ use tidewater_types::peer::{Bill, Ration, Refused, Shed, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Micros, REPLICAS, Shard};
 
+use averages::Averages;
 pub use capacity::{CapacityFinder, Load};
 use costs::Costs;
 use forecast::{Forecast, Outlook};
@@ -92,6 +94,7 @@ pub struct Admission {
     peers: [Peer; REPLICAS],
     siblings: BTreeMap<Shard, (Micros, Demand)>,
     throttled: Throttled,
+    averages: Averages,
     /// By class: what became of the cost that this worker was offered, here or in the engine.
     admitted_total: [AdmittedTotal; 4],
     throttled_total: [u64; 4],
@@ -119,6 +122,7 @@ impl Admission {
             peers: Default::default(),
             siblings: BTreeMap::new(),
             throttled: Throttled::default(),
+            averages: Averages::default(),
             admitted_total: Default::default(),
             throttled_total: [0; 4],
             costs: Costs::new(),
@@ -249,6 +253,12 @@ impl Admission {
             self.admitted_total[class as usize].refuse(cost);
             self.show_throttled(now_us, holder, class, cost);
         }
+    }
+
+    /// Takes in that the engine has throttled copies which this worker passed, though they have outcomes.
+    pub fn note_throttled(&mut self, now_us: Micros, Shed { holder, class, copies, .. }: Shed) {
+        self.admitted_total[class as usize].refuse(copies);
+        self.show_throttled(now_us, holder, class, copies);
     }
 
     /// Takes in that the engine has cut takes, to show it. Their list prices may fit, and then none is refused.

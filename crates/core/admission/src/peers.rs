@@ -148,6 +148,7 @@ impl Admission {
             self.long_turns_until_us = now_us + PAUSE_US / 2;
         }
         self.costs.roll(now_us);
+        self.roll_averages(now_us);
         for (holders, outlook) in self.holders.iter_mut().zip(&self.forecast.classes) {
             holders.roll(now_us, has_long_turns, outlook);
         }

@@ -1,12 +1,14 @@
 //! What admission shows traders and the operator.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tidewater_types::machine::{HolderLoad, Status};
 use tidewater_types::query::usage::{ClassUsage, Usage};
 use tidewater_types::{Class, HolderId, Micros};
 
 use crate::Admission;
+use crate::averages::Average;
 
 /// Holders that a worker lists for each class.
 const LISTED: usize = 24;
@@ -52,27 +54,33 @@ impl Admission {
         throttled.sort_unstable_by_key(|&(.., copies)| Reverse(copies));
         status.add("admission_unlisted_holders", &[], throttled.len().saturating_sub(LISTED) as f64);
         throttled.truncate(LISTED);
-        let busiest = Class::ALL.map(|class| {
-            self.holders[class as usize].busiest.holders().map(move |holder| (holder, class, None))
+        let mut averages = Vec::from_iter(self.averages(now_us));
+        averages.sort_by(|(_, a), (_, b)| {
+            b.throttled_per_s.total_cmp(&a.throttled_per_s).then(b.offered_per_s.total_cmp(&a.offered_per_s))
         });
-        let throttled = throttled.into_iter().map(|(holder, class, copies)| (holder, class, Some(copies)));
-        for (holder, class, noted) in throttled.chain(busiest.into_iter().flatten()) {
-            let refused = noted.unwrap_or(0);
-            if !status.holders.iter().any(|listed| (listed.holder, listed.class) == (holder, class)) {
-                // What a restriction refuses is not counted as offered.
-                let unseen = self.restrictions.rate_per_s(holder, class).map_or(0.0, |_| refused.into());
-                status.holders.push(HolderLoad {
-                    holder,
-                    class,
-                    offered_per_s: (self.holders[class as usize].offered_per_s(now_us, holder) + unseen)
-                        .max(refused.into()),
-                    throttled_per_s: refused.into(),
-                    refused_only_repeats: noted == Some(0),
-                    share_per_s: self.share_per_s(now_us, holder, class),
-                    cost_percent: self.costs.percent(holder, class),
-                });
+        let mut listed = [0; 4];
+        let mut loads = BTreeMap::new();
+        let load = |(holder, class), Average { offered_per_s, throttled_per_s }| HolderLoad {
+            holder,
+            class,
+            offered_per_s: offered_per_s.max(throttled_per_s),
+            throttled_per_s,
+            refused_last_second: None,
+            share_per_s: self.share_per_s(now_us, holder, class),
+            cost_percent: self.costs.percent(holder, class),
+        };
+        for (name @ (_, class), average) in averages {
+            listed[class as usize] += 1;
+            if listed[class as usize] <= LISTED || throttled.iter().any(|it| (it.0, it.1) == name) {
+                loads.insert(name, load(name, average));
             }
         }
+        for (holder, class, copies) in throttled {
+            let load =
+                loads.entry((holder, class)).or_insert_with_key(|&name| load(name, Average::default()));
+            load.refused_last_second = Some(copies);
+        }
+        status.holders.extend(loads.into_values());
         status.holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
     }
 }
@@ -101,8 +109,6 @@ impl AdmittedTotal {
 pub struct Busiest {
     /// For the half period in progress, with their counts.
     rising: Vec<(HolderId, u32)>,
-    /// For the one before.
-    settled: Vec<(HolderId, u32)>,
 }
 
 impl Busiest {
@@ -115,11 +121,11 @@ impl Busiest {
     }
 
     pub fn roll(&mut self) {
-        self.settled = std::mem::take(&mut self.rising);
+        self.rising.clear();
     }
 
     pub fn holders(&self) -> impl Iterator<Item = HolderId> {
-        self.settled.iter().map(|&(holder, _)| holder)
+        self.rising.iter().map(|&(holder, _)| holder)
     }
 
     fn rank(&mut self, holder: HolderId, count: u32) {

@@ -7,7 +7,16 @@ const PERIOD_US: Micros = 1_000_000;
 /// many holders, only those that were throttled first in a period are counted.
 const PLACES: usize = 1_024;
 
-type Counts = Vec<Option<(HolderId, Class, u32)>>;
+#[derive(Clone, Copy)]
+struct Count {
+    holder: HolderId,
+    class: Class,
+    copies: u32,
+    /// Those of them that the averages have.
+    counted: u32,
+}
+
+type Counts = Vec<Option<Count>>;
 
 #[derive(Default)]
 pub struct Throttled {
@@ -32,14 +41,14 @@ impl Throttled {
         let mut place = (holder.0.wrapping_mul(0x9e37_79b9) >> 22) as usize + class as usize;
         loop {
             match &mut self.current[place % PLACES] {
-                Some((its_holder, its_class, count)) if (*its_holder, *its_class) == (holder, class) => {
-                    return *count = count.saturating_add(copies);
+                Some(count) if (count.holder, count.class) == (holder, class) => {
+                    return count.copies = count.copies.saturating_add(copies);
                 }
                 Some(_) => place += 1,
                 None if self.used >= PLACES / 2 => return,
                 free => {
                     self.used += 1;
-                    return *free = Some((holder, class, copies));
+                    return *free = Some(Count { holder, class, copies, counted: 0 });
                 }
             }
         }
@@ -52,6 +61,16 @@ impl Throttled {
             1 => &self.current[..],
             _ => &[],
         };
-        counts.iter().flatten().copied()
+        counts.iter().flatten().map(|it| (it.holder, it.class, it.copies))
+    }
+
+    /// The same since the last [`mark_counted`](Self::mark_counted), which must come more often than once a second.
+    pub fn uncounted(&self) -> impl Iterator<Item = (HolderId, Class, u32)> {
+        let counts = self.previous.iter().chain(&self.current).flatten();
+        counts.filter(|it| it.copies > it.counted).map(|it| (it.holder, it.class, it.copies - it.counted))
+    }
+
+    pub fn mark_counted(&mut self) {
+        self.previous.iter_mut().chain(&mut self.current).flatten().for_each(|it| it.counted = it.copies);
     }
 }

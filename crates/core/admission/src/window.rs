@@ -51,6 +51,10 @@ impl Periods {
         Self { half_us, opened_us: Pair::default() }
     }
 
+    pub fn is_due(&self, now_us: Micros) -> bool {
+        now_us >= self.opened_us.young + self.half_us
+    }
+
     /// Opens a new window if it is time, and says how many closed.
     pub fn roll(&mut self, now_us: Micros) -> u32 {
         self.roll_at_most(2, now_us)

@@ -48,7 +48,14 @@ pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryEr
 
 /// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait. Times cannot
 /// say how far back: the key may have been ahead of the clock, or the clock set back since.
-pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<KeyCertificate, QueryError> {
+///
+/// It also gives the milliseconds for which the message may have lain unread before its stamp.
+pub fn of_key(
+    view: &View,
+    sender: SenderId,
+    key: Key,
+    fate: Fate,
+) -> Result<(KeyCertificate, Option<u16>), QueryError> {
     let (last, content) = match fate {
         Fate::Ran { outcome, content } if outcome.height.number() <= view.newest().height.number() => {
             (outcome.height, content)
@@ -65,13 +72,16 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
         }
         let is_its = |record: &io::Result<Record>| matches!(record, Ok(it) if *it == Record::Duplicate { sender, key });
         let duplicates = view.block(height)?.records().filter(is_its).count();
-        if let Some((place, Routed { gateway, stamp, .. })) = the_one_that_ran(copies, duplicates, content) {
+        if let Some((place, Routed { gateway, stamp, attempt, .. })) =
+            the_one_that_ran(copies, duplicates, content)
+        {
             let certificates = each_of_block(view, height)?;
             let mut batches =
                 certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
             let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
             let stamp = stamp.time(replay.header.time);
-            return Ok(KeyCertificate { certificate: complete(certificate.clone())?, batch, gateway, stamp });
+            let found = KeyCertificate { certificate: complete(certificate.clone())?, batch, gateway, stamp };
+            return Ok((found, attempt.map(|it| it.waited_ms)));
         }
     }
     Err(QueryError::NotFound)

@@ -11,7 +11,6 @@ use tidewater_types::block::BlockHeader;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ANSWER_TIMEOUT_US, Indexing};
-use tidewater_types::query::past::PastQuery;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Fate, Height, Micros, NodeId, ReplicaId, UnixMillis};
@@ -55,7 +54,7 @@ pub struct Indexers {
 
 fn needs_the_index(query: &Query) -> bool {
     match query {
-        Query::Past(PastQuery::Certificate { .. } | PastQuery::Certificates { .. }) => false,
+        Query::Past(it) if it.is_for_certificates() => false,
         query => matches!(query, Query::Fills { .. } | Query::Market(_) | Query::Past(_)),
     }
 }

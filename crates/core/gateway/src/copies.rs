@@ -16,6 +16,7 @@
 mod checks;
 mod early;
 mod hedging;
+mod late_throttles;
 mod marks;
 mod refusals;
 mod unknown_keys;
@@ -62,6 +63,7 @@ pub struct Copies {
     retries: Retries,
     pub full_disks: FullDisks,
     early: early::Early,
+    late_throttles: late_throttles::LateThrottles,
     pub unknown_keys: unknown_keys::UnknownKeys,
     pub shedder: Shedder,
     pub tally: Tally,
@@ -103,6 +105,7 @@ impl Copies {
             retries: Retries::default(),
             full_disks: FullDisks::default(),
             early: Default::default(),
+            late_throttles: Default::default(),
             unknown_keys: Default::default(),
             shedder: Shedder::default(),
             tally: Tally::default(),
@@ -146,6 +149,7 @@ impl Copies {
             arrived: cx.arrived,
             arrived_us: cx.now.mono_us,
             unread_us,
+            likely_unread_us: self.tally.unread_us.unwrap_or(unread_us / 2),
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
             passed_over: 0,
             out_of_time: false,
@@ -406,8 +410,9 @@ impl Copies {
             return self.pending.remove(ticket);
         }
         self.tally.count(&verdict);
-        if let Verdict::Outcome { duplicate: false, .. } = verdict {
-            self.tally.time(copy.entry.action.class(), cx.now.mono_us.saturating_sub(copy.arrived_us));
+        if let Verdict::Outcome { duplicate: false, outcome } = verdict {
+            self.tally.time(cx.now.mono_us, copy);
+            self.late_throttles.note(copy, outcome.effect, cx);
         }
         cx.sessions.settle(
             copy.connection,
@@ -444,6 +449,7 @@ impl Copies {
             let workers = has_blocks.then_some(workers);
             more |= queue.dispatch(cx.now.mono_us, workers, watermark, &mut self.pending, out);
         }
+        self.late_throttles.report(out);
         let lookups_at_us = self.send_lookups(cx, out);
         if more { Some(cx.now.mono_us) } else { lookups_at_us }
     }

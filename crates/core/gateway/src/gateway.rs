@@ -326,6 +326,11 @@ impl Gateway {
         self.watermarks.input_read(at_us, left);
     }
 
+    /// Says for about how long the input that is handed over next has lain unread, if that is known. It is only shown.
+    pub fn set_unread_us(&mut self, unread_us: Option<Micros>) {
+        self.copies.tally.unread_us = unread_us.map(|it| it.try_into().unwrap_or(u32::MAX));
+    }
+
     /// Says that the replies so far were written by `at_us`. Returns when `poll` is due for a watermark.
     pub fn set_output_written(&mut self, at_us: Micros) -> Option<Micros> {
         self.watermarks.announced(at_us);

@@ -64,7 +64,10 @@ pub struct Copy {
     pub id: u32,
     pub arrived: Height,
     pub arrived_us: Micros,
+    /// The longest that a pause can have kept it unread before that. Shares are judged by it.
     pub unread_us: u32,
+    /// The best guess of that wait, whatever its cause. It is shown, and decides nothing.
+    pub likely_unread_us: u32,
     /// The venue's clock at that moment.
     pub arrived_time: UnixMillis,
     /// How many checks have found it uncommitted although later commits had run.

@@ -8,7 +8,7 @@ use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
 use tidewater_types::query::market::{MarketAnswer, MarketQuery};
-use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
+use tidewater_types::query::past::{PastAnswer, Span};
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
@@ -137,7 +137,7 @@ pub fn reads_sealed_blocks(query: &Query) -> bool {
 
 fn reads_the_past(query: &Query) -> bool {
     match query {
-        Query::Past(PastQuery::Certificate { .. } | PastQuery::Certificates { .. }) => false,
+        Query::Past(it) if it.is_for_certificates() => false,
         Query::Market(
             MarketQuery::Tickers { .. } | MarketQuery::FullTickers { .. } | MarketQuery::Depth { .. },
         ) => false,
@@ -171,7 +171,9 @@ pub fn is_final(query: &Query, answer: &Answer) -> bool {
         Answer::Fate(fate) | Answer::Admin(AdminAnswer::Fate(fate)) => *fate != Fate::Unseen,
         Answer::Header(_) => *query != Query::Header { height: None },
         Answer::Block(_) | Answer::Details(_) => true,
-        Answer::Past(PastAnswer::Certificate(_) | PastAnswer::Certificates(_)) => true,
+        Answer::Past(
+            PastAnswer::Certificate(_) | PastAnswer::FullCertificate { .. } | PastAnswer::Certificates(_),
+        ) => true,
         Answer::Error(QueryError::TooOld) => true,
         _ => false,
     }

@@ -5,6 +5,8 @@ use tidewater_types::client::Verdict;
 use tidewater_types::machine::Status;
 use tidewater_types::{Class, Micros, Refusal};
 
+use crate::pending::Copy;
+
 const VERDICTS: [&str; 9] = [
     "outcome",
     "duplicate",
@@ -21,6 +23,8 @@ const WITHIN_MS: [u64; 14] = [1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 75, 100, 250,
 
 #[derive(Default)]
 pub struct Tally {
+    /// See [`Gateway::set_unread_us`](crate::Gateway::set_unread_us).
+    pub unread_us: Option<u32>,
     pub received: u64,
     pub shed: u64,
     pub resent: u64,
@@ -75,7 +79,9 @@ impl Tally {
     }
 
     /// Counts the time from a copy's arrival to its outcome.
-    pub fn time(&mut self, class: Option<Class>, took_us: Micros) {
+    pub fn time(&mut self, now_us: Micros, copy: &Copy) {
+        let class = copy.entry.action.class();
+        let took_us = now_us.saturating_sub(copy.arrived_us) + Micros::from(copy.likely_unread_us);
         if class.is_some() {
             self.latencies[usize::from(LaneKind::of(class) == LaneKind::Orders)].add(took_us);
         }

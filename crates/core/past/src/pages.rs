@@ -86,9 +86,9 @@ impl Index {
             PastQuery::Ledger { account, lines, span } => {
                 index.ledger(account, lines, &index.reach_of(blocks, account, span)?).map(PastAnswer::Ledger)
             }
-            PastQuery::Certificate { .. } | PastQuery::Certificates { .. } => {
-                Err(QueryError::NotFound.into())
-            }
+            PastQuery::Certificate { .. }
+            | PastQuery::FullCertificate { .. }
+            | PastQuery::Certificates { .. } => Err(QueryError::NotFound.into()),
             PastQuery::Withdrawals { from_number: 2.., .. } => {
                 tracing::warn!("refusing the operator's query: {FROM_NUMBER_IS_GONE}");
                 Err(QueryError::Forbidden.into())

@@ -191,6 +191,9 @@ impl Worker {
                 let rations = shed.into_iter().map(|shed| self.intake.admission.count_shed(now_us, shed));
                 out.send(from, ToGateway::Rations(rations.collect()));
             }
+            (NodeId::Gateway(_), ToWorker::Throttled(all)) => {
+                all.into_iter().for_each(|it| self.intake.admission.note_throttled(now_us, it))
+            }
             (NodeId::Gateway(gateway), ToWorker::Gait(gait)) => {
                 self.intake.arrivals.gateways.note_gait(now_us, gateway, gait)
             }

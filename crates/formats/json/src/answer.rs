@@ -334,6 +334,7 @@ impl Answer {
                 PastAnswer::OrderStates(_)
                 | PastAnswer::OrderNames(_)
                 | PastAnswer::Marks(_)
+                | PastAnswer::FullCertificate { .. }
                 | PastAnswer::LabelledFills(_)
                 | PastAnswer::Blocks(_),
             ) => {

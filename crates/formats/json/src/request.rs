@@ -404,6 +404,7 @@ impl Query {
                 | PastQuery::FullOrders { which: Which::Labelled { .. } | Which::Named(_), .. }
                 | PastQuery::OrderChanges { .. }
                 | PastQuery::Marks { .. }
+                | PastQuery::FullCertificate { .. }
                 | PastQuery::LabelledFills { .. }
                 | PastQuery::Withdrawals { .. }
                 | PastQuery::OperatorBlocks { .. }

@@ -140,6 +140,10 @@ pub struct Metric {
     pub value: f64,
 }
 
+/// The operator is shown rates over about this time, which evens out a sender's bursts.
+pub const AVERAGED_US: Micros = 5_000_000;
+
+/// Its rates are over [`AVERAGED_US`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HolderLoad {
     pub holder: HolderId,
@@ -148,9 +152,10 @@ pub struct HolderLoad {
     /// What this one worker refused.
     #[serde(default)]
     pub throttled_per_s: f64,
-    /// It refused copies, but only such as the gateway had given to another worker first. Those count there.
+    /// What it refused in the last whole second, if anything. Copies that the gateway had given to another worker first
+    /// count there, and as 0 here.
     #[serde(default)]
-    pub refused_only_repeats: bool,
+    pub refused_last_second: Option<u32>,
     pub share_per_s: f64,
     /// What its messages have lately cost, as a percentage of their list price.
     #[serde(default)]

@@ -122,6 +122,7 @@ impl Query {
     pub fn rules(&self) -> Rules {
         match self {
             Self::FullWorkingOrders { .. } | Self::Past(past::PastQuery::Marks { .. }) => Rules::V5,
+            Self::Past(past::PastQuery::FullCertificate { .. }) => Rules::V6,
             _ => Rules::V4,
         }
     }
@@ -135,8 +136,7 @@ impl Query {
                 | Self::Details { .. }
                 | Self::Header { height: Some(_) }
                 | Self::Block { .. }
-                | Self::Past(past::PastQuery::Certificate { .. } | past::PastQuery::Certificates { .. })
-        )
+        ) || matches!(self, Self::Past(it) if it.is_for_certificates())
     }
 
     /// Whether [`SenderId::PUBLIC`] may ask it.

@@ -178,6 +178,11 @@ impl Net {
         self.woke_us
     }
 
+    /// See [`Poller::unseen_since_us`].
+    pub fn unseen_since_us(&self) -> Micros {
+        self.poller.unseen_since_us()
+    }
+
     /// Has no effect unless the cluster file asks for emulation.
     pub fn set_faults(&mut self, faults: Faults) {
         self.emulation.faults = faults;

@@ -77,6 +77,9 @@ impl Owner {
 
 pub(crate) const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
+/// A wait that finds events ready takes less than this, and a microsecond for each.
+const SLEEP_US: Micros = 20;
+
 /// An event loop with no links. Sockets may be registered with any token below 2^62.
 pub struct Poller {
     poll: Poll,
@@ -85,6 +88,9 @@ pub struct Poller {
     timer: TimerFd,
     armed_us: Micros,
     wake: Wake,
+    /// All that was ready by then has been reported.
+    reported_us: Micros,
+    unseen_since_us: Micros,
 }
 
 impl Poller {
@@ -96,7 +102,15 @@ impl Poller {
         poll.registry().register(&mut SourceFd(&timer.as_fd().as_raw_fd()), alarm, Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), alarm)?;
         let wake = Arc::new(move || waker.wake().expect("an open eventfd takes every write"));
-        Ok(Self { poll, events: Events::with_capacity(1024), timer, armed_us: 0, wake })
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(1024),
+            timer,
+            armed_us: 0,
+            wake,
+            reported_us: mono_us(),
+            unseen_since_us: 0,
+        })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -105,6 +119,11 @@ impl Poller {
 
     pub fn waker(&self) -> Wake {
         self.wake.clone()
+    }
+
+    /// The earliest time at which what the last wait reported can have happened. Until then the thread was watching.
+    pub fn unseen_since_us(&self) -> Micros {
+        self.unseen_since_us
     }
 
     /// Appends what is ready to `ready`. It may return early, with nothing.
@@ -121,6 +140,13 @@ impl Poller {
             Ok(()) => {
                 let sockets = self.events.iter().filter(|event| event.token() != Owner::Alarm.token());
                 ready.extend(sockets.map(Readiness::from));
+                let (woke_us, events) = (mono_us(), self.events.iter().count());
+                // Any event ends a sleep at once, unless the process is held up. That shows only past its timer.
+                let has_slept = sleep && woke_us > now_us + SLEEP_US + events as Micros;
+                self.unseen_since_us = if has_slept { woke_us.min(self.armed_us) } else { self.reported_us };
+                if events < self.events.capacity() {
+                    self.reported_us = woke_us;
+                }
             }
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) => return Err(error),

@@ -55,17 +55,21 @@ pub(crate) fn highest(now: &Sample, name: &str) -> Option<f64> {
 
 /// Those that are throttled come first. Every worker sees all that a holder offers, and only what it refused itself.
 pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
+    let worst_first = |a: &HolderLoad, b: &HolderLoad| {
+        b.throttled_per_s.total_cmp(&a.throttled_per_s).then(b.offered_per_s.total_cmp(&a.offered_per_s))
+    };
+    let mut loads = Vec::from_iter(now.reports.values().flat_map(|report| &report.status.holders));
+    // Workers' windows end at different times. So the offers are those seen by the one that throttled the most.
+    loads.sort_by(|a, b| worst_first(a, b));
     let mut merged = BTreeMap::<_, HolderLoad>::new();
-    for load in now.reports.values().flat_map(|report| &report.status.holders) {
+    for load in loads {
         let all =
             merged.entry((load.holder, load.class)).or_insert(HolderLoad { throttled_per_s: 0.0, ..*load });
         all.throttled_per_s += load.throttled_per_s;
-        all.offered_per_s = all.offered_per_s.max(load.offered_per_s).max(all.throttled_per_s);
+        all.offered_per_s = all.offered_per_s.max(all.throttled_per_s);
     }
     let mut holders: Vec<_> = merged.into_values().collect();
-    holders.sort_by(|a, b| {
-        b.throttled_per_s.total_cmp(&a.throttled_per_s).then(b.offered_per_s.total_cmp(&a.offered_per_s))
-    });
+    holders.sort_by(worst_first);
     holders.truncate(LISTED_HOLDERS);
     holders
 }

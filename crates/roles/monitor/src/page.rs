@@ -1,9 +1,10 @@
 //! Serves the live page. Nodes are asked only while somebody is looking.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::extract::{Query, Request, State};
@@ -18,6 +19,7 @@ use tidewater_client::{Error, Sender};
 use tidewater_config::ClusterFile;
 use tidewater_json::KeyCertificate;
 use tidewater_types::SenderId;
+use tidewater_types::machine::AVERAGED_US;
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{self, Answer, QueryError};
 use tokio::net::TcpListener;
@@ -45,7 +47,14 @@ pub struct Dashboard {
 struct Venue {
     files: Mutex<Files>,
     reader: Mutex<Option<(Sender, Files)>>,
-    latest: Mutex<Option<(Sample, Overview)>>,
+    recent: Mutex<Recent>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// One for each second of those that rates are averaged over, oldest first.
+    samples: VecDeque<Sample>,
+    latest: Option<(Instant, Overview)>,
 }
 
 /// What says where the nodes are, and whom to trust. Both change while the venue runs.
@@ -95,7 +104,7 @@ impl Dashboard {
         let venue = Venue {
             files: Mutex::new(Files::with(cluster)),
             reader: Mutex::default(),
-            latest: Mutex::default(),
+            recent: Mutex::default(),
         };
         Ok(Self { listener, venue: Arc::new(venue) })
     }
@@ -133,9 +142,9 @@ async fn guard(request: Request, next: Next) -> Response {
 }
 
 async fn overview(State(venue): State<Arc<Venue>>) -> Json<Overview> {
-    let mut latest = venue.latest.lock().await;
-    if let Some((sample, overview)) = &*latest
-        && sample.taken.elapsed() < FRESH_FOR
+    let Recent { samples, latest } = &mut *venue.recent.lock().await;
+    if let Some((taken, overview)) = latest
+        && taken.elapsed() < FRESH_FOR
     {
         return Json(overview.clone());
     }
@@ -143,8 +152,14 @@ async fn overview(State(venue): State<Arc<Venue>>) -> Json<Overview> {
     let asked = cluster.clone();
     let now = tokio::task::spawn_blocking(move || Sample::take(&asked, PATIENCE)).await;
     let now = now.expect("sampling does not panic");
-    let overview = Overview::new(&cluster, latest.as_ref().map_or(&now, |(before, _)| before), &now);
-    *latest = Some((now, overview.clone()));
+    while samples.len() > 1 && now.taken - samples[0].taken > Duration::from_micros(AVERAGED_US) {
+        samples.pop_front();
+    }
+    let overview = Overview::new(&cluster, samples.front().unwrap_or(&now), &now);
+    *latest = Some((now.taken, overview.clone()));
+    if samples.back().is_none_or(|last| now.taken - last.taken >= Duration::from_secs(1)) {
+        samples.push_back(now);
+    }
     Json(overview)
 }
 

@@ -12,6 +12,7 @@ mod public_certificate;
 mod sockets;
 #[cfg(test)]
 mod tests;
+mod unread;
 
 use tidewater_config::{ClusterFile, tls};
 use tidewater_gateway::Gateway;
@@ -88,7 +89,7 @@ pub(crate) fn run(
         let now = driver.wait(&mut gateway, deadline_us)?;
         public.take_renewal().inspect(|hashes| gateway.set_certificates(hashes));
         sockets.admit(now, driver.net.registry(), &mut gateway);
-        sockets.notice(now, driver.net.ready());
+        sockets.notice(now, driver.net.unseen_since_us(), driver.net.ready());
         let (unread, unbridged) = (sockets.read(now, &mut gateway), bridged.read(now, &mut gateway));
         bridged.relieve(now.mono_us, api.lag_us(), &mut gateway);
         if !sockets.has_quiet_input() {

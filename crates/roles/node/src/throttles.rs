@@ -91,16 +91,15 @@ impl ThrottleLog {
 
     /// Call at least once a second, with `None` if the worker did not answer. Returns what it added.
     pub(crate) fn note(&mut self, at_ms: UnixMillis, status: Option<&Status>) -> Vec<Entry> {
-        let listed = status
-            .iter()
-            .flat_map(|status| &status.holders)
-            .filter(|it| it.throttled_per_s > 0.0 || it.refused_only_repeats);
+        let listed = status.iter().flat_map(|status| &status.holders);
         let mut added: Vec<_> = listed
-            .map(|it| Entry::Refused {
-                at_ms,
-                holder: it.holder,
-                class: it.class,
-                per_s: it.throttled_per_s as u32,
+            .filter_map(|it| {
+                Some(Entry::Refused {
+                    at_ms,
+                    holder: it.holder,
+                    class: it.class,
+                    per_s: it.refused_last_second?,
+                })
             })
             .collect();
         if status.is_none_or(|it| {
@@ -186,7 +185,7 @@ mod tests {
     #[test]
     fn a_worker_tells_of_refused_repeats_and_of_the_shards_that_there_were() {
         let mut log = ThrottleLog::new(10_000);
-        let load = serde_json::json!({ "holder": 7, "class": Class::Take, "offered_per_s": 1, "share_per_s": 0, "refused_only_repeats": true });
+        let load = serde_json::json!({ "holder": 7, "class": Class::Take, "offered_per_s": 1, "share_per_s": 0, "refused_last_second": 0 });
         log.note_shards(11_000, 2);
         log.note(
             16_000,
@@ -207,7 +206,7 @@ mod tests {
             class,
             offered_per_s: 9.0,
             throttled_per_s: 4.0,
-            refused_only_repeats: false,
+            refused_last_second: Some(4),
             share_per_s: 5.0,
             cost_percent: 100,
         };
@@ -257,7 +256,7 @@ mod tests {
             class,
             offered_per_s: 9.0,
             throttled_per_s: 4.0,
-            refused_only_repeats: false,
+            refused_last_second: Some(4),
             share_per_s: 5.0,
         };
         let (file, mut log) = ThrottleFile::open(path.clone(), ago(30)).unwrap();

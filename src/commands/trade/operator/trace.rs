@@ -15,8 +15,9 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::orders::{Predecessor, QuoteSlot};
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::units::Catalog;
-use tidewater_types::{Class, Fate, HolderId, Key, Outcome, SenderId};
+use tidewater_types::{Class, Fate, HolderId, Key, NodeId, Outcome, ReplicaId, SenderId};
 
 use super::past::{self, Ran};
 use super::{order_trail, reach};
@@ -52,6 +53,9 @@ enum End {
         action: Option<Box<json::Action>>,
         /// `None` for a block from before the venue kept stamps and certificates.
         arrival: Option<Box<KeyCertificate>>,
+        /// For how long before that stamp it may have lain unread, at a gateway or a worker that had stalled. `None` if
+        /// the venue cannot tell.
+        stalled_ms: Option<u16>,
         sealed: String,
         /// Whether its holder was throttled between its making and its arrival. `None` if the workers cannot tell.
         throttled: Option<Vec<(Class, u32)>>,
@@ -63,7 +67,8 @@ enum End {
 }
 
 pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
-    let mut tracer = Tracer { session, catalog: session.catalog().await?, stories: Vec::new() };
+    let (catalog, tells_stalls) = (session.catalog().await?, tells_stalls(session));
+    let mut tracer = Tracer { session, catalog, tells_stalls, stories: Vec::new() };
     for key in keys {
         let (found, otherwise) = match QuoteSlot::of(key) {
             // It is found only by way of a cancel that names it.
@@ -92,9 +97,17 @@ pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
     }
 }
 
+/// Until rules 6 run, a gateway may be of release 0.5.0, which would close the connection that asked.
+fn tells_stalls(session: &Session) -> bool {
+    let primaries = Vec::from_iter(ReplicaId::all().map(NodeId::Primary));
+    let mut reports = status::fetch(&session.cluster, &primaries, PATIENCE).into_iter().flatten().flatten();
+    reports.any(|it| status::metric(&it, "rules") >= Some(Rules::V6.0.into()))
+}
+
 struct Tracer<'a> {
     session: &'a Session,
     catalog: Catalog,
+    tells_stalls: bool,
     stories: Vec<Story>,
 }
 
@@ -118,7 +131,7 @@ impl Tracer<'_> {
             });
         }
         let end = match found {
-            Ok(ran) => describe(self.session, ran, &self.catalog).await?,
+            Ok(ran) => describe(self, ran).await?,
             Err(fate) => End::NotFound { fate: json::Fate::describe(*fate, &self.catalog)? },
         };
         let made = found.map_or(key, |ran| ran.entry.key).created();
@@ -161,24 +174,32 @@ impl Tracer<'_> {
     }
 }
 
-async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalog: &Catalog) -> Result<End> {
+async fn describe(tracer: &Tracer<'_>, Ran { entry, effect, header }: &Ran) -> Result<End> {
+    let (session, catalog) = (tracer.session, &tracer.catalog);
     let holder = match session.admin(AdminQuery::Sender { sender: entry.sender }).await? {
         Some(AdminAnswer::Sender(view)) => Some(view.identity.holder),
         _ => None,
     };
-    let query = PastQuery::Certificate { sender: Some(entry.sender), key: entry.key };
-    let arrival = match session.sender.query(Query::Past(query)).await {
-        Ok(Answer::Past(PastAnswer::Certificate(certificate))) => {
-            Some(Box::new(KeyCertificate::from(&certificate)))
+    let (sender, key) = (Some(entry.sender), entry.key);
+    let query = match tracer.tells_stalls {
+        true => PastQuery::FullCertificate { sender, key },
+        false => PastQuery::Certificate { sender, key },
+    };
+    let (certificate, stalled_ms) = match session.sender.query(Query::Past(query)).await {
+        Ok(Answer::Past(PastAnswer::FullCertificate { certificate, waited_ms })) => {
+            (Some(certificate), waited_ms)
         }
-        Ok(_) | Err(Error::Query(_)) => None,
+        Ok(Answer::Past(PastAnswer::Certificate(certificate))) => (Some(certificate), None),
+        Ok(_) | Err(Error::Query(_)) => (None, None),
         Err(error) => return Err(error.into()),
     };
+    let arrival = certificate.map(|it| Box::new(KeyCertificate::from(&it)));
     // Earlier copies of the key may have been throttled.
     let to_ms = arrival.as_ref().map_or(header.time, |it| it.stamp_ms);
     let from_ms = entry.key.created().min(to_ms);
     Ok(End::Ran {
         arrival,
+        stalled_ms,
         sender: entry.sender,
         holder,
         action: json::Action::describe(&entry.action, catalog).ok().map(Box::new),
@@ -213,7 +234,7 @@ fn show(Story { key, made, notes, end }: &Story) -> Result<()> {
     let (key, made) =
         (key.0, made.as_ref().map_or("not known".into(), |made| format!("{made}, by its sender's clock")));
     match end {
-        End::Ran { sender, holder, action, arrival, sealed, throttled, outcome } => facts(&[
+        End::Ran { sender, holder, action, arrival, stalled_ms, sealed, throttled, outcome } => facts(&[
             ("key", &key),
             ("action", &json!(action)),
             ("sender", &format!("{sender}, of holder {}", json!(holder))),
@@ -223,6 +244,18 @@ fn show(Story { key, made, notes, end }: &Story) -> Result<()> {
                 &arrival.as_ref().map_or("not kept".into(), |it| {
                     format!("{} at gateway {}", utc(it.stamp_ms), it.gateway)
                 }),
+            ),
+            (
+                "held up",
+                &match arrival.as_ref().zip(*stalled_ms) {
+                    None => "not known, so the venue may have had it earlier".to_owned(),
+                    Some((_, 0)) => "no".to_owned(),
+                    Some((it, stalled_ms)) => format!(
+                        "yes: it lay unread for up to {stalled_ms} ms while its gateway or worker stalled, so it may have \
+                         arrived at {}",
+                        utc(it.stamp_ms.saturating_sub(stalled_ms.into()))
+                    ),
+                },
             ),
             (
                 "certificate",

@@ -115,7 +115,7 @@ fn a_copy_that_two_workers_refuse_is_shown_once() {
         let mut status = Status::default();
         worker.report(1_000_000, &mut status);
         shown.0 += status.holders.iter().map(|load| load.throttled_per_s).sum::<f64>();
-        assert_eq!(status.holders[0].refused_only_repeats, is_repeat);
+        assert_eq!(status.holders[0].refused_last_second, Some(u32::from(!is_repeat)));
         let totals = status.metrics.iter().filter(|it| it.name == "admission_throttled_total");
         shown.1 += totals.map(|it| it.value).sum::<f64>();
     }

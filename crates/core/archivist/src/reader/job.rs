@@ -199,10 +199,16 @@ fn answer(
             header_at(height, block.header).map(|_| Answer::Block(block))
         }
         Query::Fills { account, from } => index.fills_from(view, account, from),
-        Query::Past(PastQuery::Certificate { sender, key }) => {
+        Query::Past(
+            asked @ (PastQuery::Certificate { sender, key } | PastQuery::FullCertificate { sender, key }),
+        ) => {
             let sender = sender.unwrap_or(asker);
             let fate = fate.map_or_else(|| view.fate(sender, key), Ok)?;
-            Ok(Answer::Past(PastAnswer::Certificate(certificates::of_key(view, sender, key, fate)?)))
+            let (certificate, waited_ms) = certificates::of_key(view, sender, key, fate)?;
+            Ok(Answer::Past(match asked {
+                PastQuery::Certificate { .. } => PastAnswer::Certificate(certificate),
+                _ => PastAnswer::FullCertificate { certificate, waited_ms },
+            }))
         }
         Query::Past(PastQuery::Certificates { height }) => {
             header_at(height, view.replay(height)?.header)?;

@@ -37,7 +37,9 @@ impl Reader<'_> {
     /// What the engine knows of the key whose certificate, order or details are asked for.
     pub(super) fn known_fate(&self, asker: SenderId, query: &Query) -> Option<Fate> {
         let (sender, key) = match *query {
-            Query::Past(PastQuery::Certificate { sender, key }) => (sender.unwrap_or(asker), key),
+            Query::Past(
+                PastQuery::Certificate { sender, key } | PastQuery::FullCertificate { sender, key },
+            ) => (sender.unwrap_or(asker), key),
             Query::Past(
                 PastQuery::OrderStates { which: Which::Named(name), .. }
                 | PastQuery::FullOrders { which: Which::Named(name), .. },
@@ -69,11 +71,9 @@ impl Reader<'_> {
             }
             Query::Block { height } if may_read(None) => self.recent(height)?.cloned().map(Answer::Block),
             Query::Fills { account, .. } if may_read(Some(account)) => None,
-            Query::Past(PastQuery::Certificate { sender, .. })
-                if sender.is_none_or(|sender| sender == asker) =>
-            {
-                None
-            }
+            Query::Past(
+                PastQuery::Certificate { sender, .. } | PastQuery::FullCertificate { sender, .. },
+            ) if sender.is_none_or(|sender| sender == asker) => None,
             Query::Past(asked @ (PastQuery::Certificates { height } | PastQuery::Marks { height, .. }))
                 if may_read(asked.account()) =>
             {

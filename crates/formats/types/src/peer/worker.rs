@@ -55,6 +55,9 @@ pub enum ToWorker {
     Require(Rules),
     /// From its executor, under rules 5: takes have been cut, at this share for each unit of weight.
     TakesCut { level_per_s: u32 },
+    /// From a gateway, under rules 6: copies that a worker passed, and whose outcomes say that the engine throttled them.
+    /// They are shown, and decide nothing.
+    Throttled(Vec<Shed>),
 }
 
 pub const SETTINGS_HOLD_US: Micros = 100_000;

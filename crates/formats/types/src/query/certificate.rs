@@ -27,6 +27,6 @@ pub struct KeyCertificate {
     /// Which of the certificate's batches holds it.
     pub batch: u64,
     pub gateway: GatewayId,
-    /// When it reached that gateway, by the venue's clock.
+    /// When that gateway read it, by the venue's clock.
     pub stamp: UnixMillis,
 }

@@ -184,6 +184,11 @@ pub enum PastQuery {
         account: AccountId,
         height: Height,
     },
+    /// As `Certificate`, with how long the message may have lain unread.
+    FullCertificate {
+        sender: Option<SenderId>,
+        key: Key,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -212,6 +217,7 @@ impl PastQuery {
             | Self::TaggedWithdrawals { span, .. }
             | Self::FullOrders { span, .. } => Some(span),
             Self::Certificate { .. }
+            | Self::FullCertificate { .. }
             | Self::Certificates { .. }
             | Self::KeyBlocks { .. }
             | Self::Marks { .. } => None,
@@ -234,8 +240,14 @@ impl PastQuery {
             | Self::Withdrawals { .. }
             | Self::TaggedWithdrawals { .. }
             | Self::Certificate { .. }
+            | Self::FullCertificate { .. }
             | Self::Certificates { .. } => None,
         }
+    }
+
+    /// Whether it is answered from the DAG that is archived with each block, and needs no index.
+    pub fn is_for_certificates(self) -> bool {
+        matches!(self, Self::Certificate { .. } | Self::FullCertificate { .. } | Self::Certificates { .. })
     }
 }
 
@@ -266,6 +278,12 @@ pub enum PastAnswer {
     TaggedWithdrawals(Page<BalanceChange>),
     FullOrders(Page<FullOrder>),
     Marks(Vec<(u32, Price)>),
+    /// The message may have come [`waited_ms`](crate::attempt::Attempt::waited_ms) before its stamp. Releases up to 0.3.0
+    /// did not record that.
+    FullCertificate {
+        certificate: KeyCertificate,
+        waited_ms: Option<u16>,
+    },
 }
 
 impl PastAnswer {
@@ -281,7 +299,9 @@ impl PastAnswer {
             | Self::LabelledFills(Page { incomplete, .. })
             | Self::TaggedWithdrawals(Page { incomplete, .. })
             | Self::Blocks(Page { incomplete, .. }) => incomplete,
-            Self::Certificate(_) | Self::Certificates(_) | Self::Marks(_) => false,
+            Self::Certificate(_) | Self::FullCertificate { .. } | Self::Certificates(_) | Self::Marks(_) => {
+                false
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ use tidewater_types::machine::Now;
 use tidewater_types::{Micros, Refusal};
 
 use super::pressure::{Behind, Pressure};
+use super::unread::{self, Unread};
 use super::{acceptor, backends};
 
 /// One read: about 350 cancels.
@@ -74,6 +75,7 @@ struct Client {
     awaits_read: bool,
     /// What may be left of the input that a review found waiting, and how long it has waited since.
     unread: Option<(usize, Micros)>,
+    arrivals: Unread,
     awaits_write: [bool; 6],
     throttled_until_us: Micros,
     /// Unknown until it logs in, or is answered without having done so.
@@ -164,10 +166,13 @@ impl Sockets {
                 tracing::warn!(%error, "cannot take on a client");
                 continue;
             }
+            let mut arrivals = Unread::default();
+            arrivals.notice(now.mono_us, now.mono_us);
             let client = Client {
                 stream,
                 awaits_read: true,
                 unread: None,
+                arrivals,
                 awaits_write: [false; 6],
                 is_visitor: None,
                 throttled_until_us: 0,
@@ -184,7 +189,8 @@ impl Sockets {
         }
     }
 
-    pub fn notice(&mut self, now: Now, ready: &[Readiness]) {
+    /// What is `ready` became so after `since_us`.
+    pub fn notice(&mut self, now: Now, since_us: Micros, ready: &[Readiness]) {
         for &readiness in ready {
             let id = ConnectionId(readiness.token.0 as u64);
             let Some(client) = self.clients.get_mut(&id) else { continue };
@@ -192,6 +198,7 @@ impl Sockets {
             client.stream.notice(readiness);
             client.ending |= readiness.closed;
             if client.stream.is_readable() && !std::mem::replace(&mut client.awaits_read, true) {
+                client.arrivals.notice(since_us, now.mono_us);
                 self.readers[client.queue(now.mono_us, FIRST)].push_back((id, now.mono_us));
             }
             if was_blocked && client.stream.can_flush() {
@@ -214,6 +221,7 @@ impl Sockets {
                 budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + self.read_one(now, id, gateway));
             }
         }
+        gateway.set_unread_us(None);
         self.readers.iter().any(|queue| !queue.is_empty())
     }
 
@@ -236,6 +244,12 @@ impl Sockets {
         let Some(client) = self.clients.get_mut(&id) else { return 0 };
         let result = client.stream.receive_at_most(READ_BYTES);
         let received = client.stream.received();
+        let (read_bytes, waiting_bytes) = match client.stream.is_readable() {
+            true => (READ_BYTES, unread::waiting_bytes(&client.stream)),
+            false => (received.len(), 0),
+        };
+        let came_us = client.arrivals.read(now.mono_us, read_bytes, waiting_bytes);
+        gateway.set_unread_us(Some(now.mono_us.saturating_sub(came_us)));
         let used = match client.close_at_us {
             Some(_) => received.len(),
             None => gateway.handle_bytes(now, id, received),

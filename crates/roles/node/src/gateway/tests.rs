@@ -66,7 +66,7 @@ impl Server {
         let mut ready = Vec::new();
         self.poller.wait(0, &mut ready).unwrap();
         self.sockets.admit(self.now, self.poller.registry(), &mut self.gateway);
-        self.sockets.notice(self.now, &ready);
+        self.sockets.notice(self.now, self.now.mono_us, &ready);
         self.sockets.read(self.now, &mut self.gateway);
         let send = |(connection, reply)| {
             self.sockets.send(self.now, connection, &reply);

@@ -1,14 +1,14 @@
 //! What each metric means. Names lack the prefix `tidewater_`, and a counter's `_total`.
 
 const HELP: &str = "
-admission_admitted           Copies that this worker admitted
+admission_admitted           Copies that this worker passed, by list price, less those that the engine then throttled
 admission_admitted_per_s     Cost admitted a second, over the whole venue
 admission_capacity_per_s     The cost a second that the venue now admits at most
 admission_ceiling_per_s      The most that the operator allows it to
 admission_level_per_s        A holder's share of a class, at weight 1
 admission_limited            1 while a class is overloaded, and holders are held to their shares
 admission_offered_per_s      Cost offered a second, over the whole venue
-admission_throttled          Copies that this worker throttled
+admission_throttled          Copies for this worker that it, their gateway or the engine throttled, by list price
 admission_unlisted_holders   Holders throttled in the last second beyond those that /status lists
 anchor                       The index of the newest anchor executed
 archive_backlog_bytes        Blocks held in memory by the archive's writer
@@ -66,7 +66,7 @@ gateway_connections          Open client connections
 gateway_copies               Copies received from clients
 gateway_goodbyes             Connections that the gateway closed with a reason
 gateway_hedged               Cancels that were also sent to a second worker
-gateway_latency_seconds      Time from a copy's arrival to its outcome
+gateway_latency_seconds      Time from a copy's arrival in its socket to its outcome
 gateway_logins               Successful logins
 gateway_lookups              Keys whose fate the gateway asked an executor for
 gateway_moves                Failovers to another worker, executor or follower
@@ -79,7 +79,7 @@ gateway_slow                 1 while a worker in use finds this gateway slow, an
 relay_streams                Gateways and relays that this relay sends blocks to
 slow_gateway                 1 for each gateway that this worker finds slow
 gateway_subscriptions        Open feed subscriptions
-gateway_take_seconds         Time from a take's arrival to its outcome
+gateway_take_seconds         Time from a take's arrival in its socket to its outcome
 gateway_using                1 for each worker, executor and follower in use
 gateway_verdicts             Final replies to copies
 height                       The newest block executed, or at a gateway published

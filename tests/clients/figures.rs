@@ -1,0 +1,124 @@
+//! What the operator is shown, against what clients were told.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use tidewater_cluster::Target;
+use tidewater_monitor::Dashboard;
+use tidewater_types::action::Operation;
+use tidewater_types::client::{Verdict, fresh_key};
+use tidewater_types::orders::Ladder;
+use tidewater_types::{Action, Effect, Entry, GatewayId, MarketId, NodeId, Price, Refusal, Rejection, Size};
+use tokio::time::{Instant, sleep};
+
+use crate::binary::Binary;
+use crate::cli::run;
+use crate::support::{ALICE, MARK, Venue};
+use crate::{assert_says, eventually};
+
+/// The sum of a metric over all nodes, where it has this label.
+fn total(venue: &Venue, name: &str, label: (&str, &str)) -> f64 {
+    let metrics = venue.cluster.statuses().into_iter().flat_map(|it| it.status.metrics);
+    let has_label = |labels: &[(String, String)]| labels.iter().any(|(key, text)| (&**key, &**text) == label);
+    metrics.filter(|it| it.name == name && has_label(&it.labels)).map(|it| it.value).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trace_and_the_latency_count_the_time_in_a_stalled_gateways_socket() {
+    const STALL: Duration = Duration::from_millis(500);
+    let (venue, gateway) = (Venue::start().await, Target::Node(NodeId::Gateway(GatewayId(0))));
+    let (mut binary, sender) = Binary::login(&venue, &venue.key("alice")).await;
+    let cancel = Entry { sender, key: fresh_key(), action: Action::Cancel { order: fresh_key() } };
+    venue.cluster.pause(gateway).unwrap();
+    let (verdicts, ()) = tokio::join!(binary.submit([cancel.clone()]), async {
+        sleep(STALL).await;
+        venue.cluster.resume(gateway).unwrap();
+    });
+    assert!(matches!(verdicts[..], [Verdict::Outcome { .. }]), "{verdicts:?}");
+
+    let trace = |flags: &str| run(venue.path(), &format!("operator trace {}{flags}", cancel.key), 0);
+    let story = || serde_json::from_str::<Value>(&trace(" --json")).unwrap()[0].take();
+    eventually("its block is sealed", async || !story()["arrival"].is_null()).await;
+    assert!(story()["stalled_ms"].as_u64() >= Some(STALL.as_millis() as u64 - 10), "{}", story());
+    assert_says(trace(""), "lay unread");
+    // The gateway knows only that it came at some time in the stall.
+    let latency_s = total(&venue, "gateway_latency_seconds_sum", ("class", "cancel"));
+    assert!(latency_s >= 0.45 * STALL.as_secs_f64(), "{latency_s} s");
+}
+
+/// A maker that sends a few mass quotes at once, and counts their outcomes.
+struct Maker {
+    binary: Binary,
+    entry: Entry,
+    ran: f64,
+    throttled: f64,
+}
+
+impl Maker {
+    async fn join(venue: &Venue) -> Self {
+        venue.operate(Operation::SetCapacity { per_second: 100 }).await;
+        let (binary, sender) = Binary::login(venue, &venue.key("alice")).await;
+        let bids = (1..=20).map(|step| (Price(MARK - step), Size(1))).collect();
+        let ladder = Ladder { account: ALICE, market: MarketId(0), bids, asks: vec![], cancels_only: false };
+        let entry = Entry { sender, key: fresh_key(), action: Action::Quote(Box::new(ladder)) };
+        Self { binary, entry, ran: 0.0, throttled: 0.0 }
+    }
+
+    async fn requote(&mut self) {
+        let entries = (0..12).map(|_| Entry { key: fresh_key(), ..self.entry.clone() });
+        for verdict in self.binary.submit(entries).await {
+            let count = match verdict {
+                Verdict::Outcome { outcome, .. } => match outcome.effect {
+                    Effect::Rejected(Rejection::CancelsOnly) => &mut self.throttled,
+                    _ => &mut self.ran,
+                },
+                Verdict::Refused(Refusal::Throttled { .. }) => &mut self.throttled,
+                _ => continue,
+            };
+            *count += f64::from(self.entry.action.cost());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_bursts() {
+    let venue = Venue::start().await;
+    let dashboard = Dashboard::bind(venue.cluster.file().clone(), None).await.unwrap();
+    let url = format!("http://{}/overview", dashboard.address().unwrap());
+    tokio::spawn(dashboard.serve());
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let look = || -> Value {
+        let text = tokio::task::block_in_place(|| agent.get(&url).call()?.body_mut().read_to_string());
+        serde_json::from_str(&text.unwrap()).unwrap()
+    };
+
+    let (mut maker, mut views) = (Maker::join(&venue).await, Vec::new());
+    for round in 0..10 {
+        let began = Instant::now();
+        maker.requote().await;
+        while began.elapsed() < Duration::from_secs(1) {
+            let view = look();
+            views.extend((round >= 5).then_some(view));
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+    assert!(maker.ran > 0.0 && maker.throttled > 0.0, "{} ran, {} throttled", maker.ran, maker.throttled);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(total(&venue, "admission_throttled_total", ("class", "make")), maker.throttled);
+    // What the engine throttles is taken off what passes next, so the last burst may still count.
+    let admitted = total(&venue, "admission_admitted_total", ("class", "make"));
+    assert!((maker.ran..=maker.ran + 240.0).contains(&admitted), "{admitted}, but {} ran", maker.ran);
+
+    let part = maker.throttled / (maker.throttled + maker.ran);
+    for view in &views {
+        let of_makers = |list: &str| {
+            let row = view[list].as_array().unwrap().iter().find(|it| it["class"] == "make");
+            row.unwrap_or_else(|| panic!("no row in {}", view[list]))
+        };
+        let (holder, class) = (of_makers("holders"), of_makers("classes"));
+        let per_s = |row: &Value, name: &str| row[name].as_f64().unwrap();
+        let shown = per_s(holder, "throttled_per_s") / per_s(holder, "offered_per_s");
+        assert!((shown - part).abs() < 0.25, "{holder}, where {part:.2} was throttled");
+        assert!(per_s(class, "admitted_per_s") > 0.0 && per_s(class, "throttled_per_s") > 0.0, "{class}");
+    }
+}
