@@ -10,6 +10,7 @@ pub mod followed_clock;
 pub mod occupancy;
 pub mod planted;
 pub mod reorder;
+pub mod stages;
 pub mod stream;
 pub mod timers;
 pub mod turns;

@@ -185,6 +185,11 @@ impl Executor {
         self.queue.take_has_sent()
     }
 
+    /// Tells it when a poll ended, so that the work of that poll is timed. Otherwise it seems to last until the next.
+    pub fn note_time(&mut self, now_us: Micros) {
+        self.feed.note_time(now_us, self.runner.steps_left());
+    }
+
     /// The newest sealed block.
     pub fn header(&self) -> BlockHeader {
         self.runner.header()

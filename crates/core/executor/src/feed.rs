@@ -19,6 +19,9 @@ pub trait Feed: Send {
     /// Asks for what is missing and reports progress. Returns when to call again.
     fn poll(&mut self, runner: &mut Runner, snapshot: Stored, context: &mut Context) -> Micros;
 
+    /// Comes before and after each turn of running jobs, with the steps that the last job has left.
+    fn note_time(&mut self, _now_us: Micros, _steps_left: usize) {}
+
     /// Whether this node's disk is nearly full, for the next report.
     fn set_disk_low(&mut self, _is_low: bool) {}
 

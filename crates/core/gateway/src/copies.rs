@@ -165,6 +165,7 @@ impl Copies {
             signatory: Signatory { generation, link: link.unwrap_or_default() }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
+            acked_us: Micros::MAX,
             retry: overdue.then_some(Retry::Overdue),
             duplicate: overdue,
             insist: false,
@@ -360,7 +361,7 @@ impl Copies {
             Stage::Acked => {}
             _ if committed => {
                 copy.duplicate |= !copy.may_run();
-                copy.stage = Stage::Acked;
+                (copy.stage, copy.acked_us) = (Stage::Acked, cx.now.mono_us);
                 let ack = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::Ack };
                 if !copy.answered {
                     cx.sessions.reply(copy.connection, ack);

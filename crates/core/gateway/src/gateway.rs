@@ -5,6 +5,7 @@ mod cluster;
 use std::sync::Arc;
 use std::{iter, vec};
 
+use tidewater_policy::stages::Stage;
 use tidewater_policy::timers::Timers;
 use tidewater_types::client::{
     CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, login_message, mint_message,
@@ -17,8 +18,8 @@ use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::{
-    Action, Entry, FollowerId, GatewayId, Height, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
-    UnixMillis,
+    Action, Class, Entry, FollowerId, GatewayId, Height, Micros, NodeId, PublicKey, Refusal, ReplicaId,
+    SenderId, UnixMillis,
 };
 
 use crate::ailments::Ailments;
@@ -329,6 +330,15 @@ impl Gateway {
     /// Says for about how long the input that is handed over next has lain unread, if that is known. It is only shown.
     pub fn set_unread_us(&mut self, unread_us: Option<Micros>) {
         self.copies.tally.unread_us = unread_us.map(|it| it.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// A sample of the outcomes among the [replies](Self::replies). The driver may say how long each took to write.
+    pub fn timed_replies(&mut self) -> vec::Drain<'_, (ConnectionId, Class)> {
+        self.copies.tally.timed_replies.drain(..)
+    }
+
+    pub fn note_reply_time(&mut self, class: Class, took_us: Micros) {
+        self.copies.tally.stages.add(Stage::Reply, class, took_us);
     }
 
     /// Says that the replies so far were written by `at_us`. Returns when `poll` is due for a watermark.

@@ -80,8 +80,10 @@ pub struct Copy {
     pub entry: Entry,
     pub signatory: Option<Box<Signatory>>,
     pub stage: Stage,
-    /// When it entered its stage.
+    /// When it entered its stage. Its ack does not move this.
     pub since_us: Micros,
+    /// [`Micros::MAX`] until it is [`Stage::Acked`].
+    pub acked_us: Micros,
     /// Of the attempt that is [`Stage::Sent`].
     pub serial: u32,
     pub hedges: Hedges,

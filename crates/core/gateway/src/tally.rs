@@ -1,10 +1,12 @@
 //! Counts of what became of copies, for the operator.
 
+use tidewater_policy::stages::{Stage, Stages};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::client::Verdict;
 use tidewater_types::machine::Status;
 use tidewater_types::{Class, Micros, Refusal};
 
+use crate::ConnectionId;
 use crate::pending::Copy;
 
 const VERDICTS: [&str; 9] = [
@@ -18,6 +20,11 @@ const VERDICTS: [&str; 9] = [
     "key_reused",
     "too_old",
 ];
+
+/// One reply in so many of each class is timed to its socket.
+const TIMED_ONE_IN: u32 = 16;
+/// Beyond these, nobody is taking them.
+const MOST_TIMED: usize = 4096;
 
 const WITHIN_MS: [u64; 14] = [1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 75, 100, 250, 1000];
 
@@ -35,6 +42,10 @@ pub struct Tally {
     latencies: [Latency; 2],
     /// Takes count among the orders too.
     takes: Latency,
+    pub stages: Stages,
+    /// Outcomes by class.
+    replies: [u32; Class::ALL.len()],
+    pub timed_replies: Vec<(ConnectionId, Class)>,
 }
 
 #[derive(Default)]
@@ -80,14 +91,20 @@ impl Tally {
 
     /// Counts the time from a copy's arrival to its outcome.
     pub fn time(&mut self, now_us: Micros, copy: &Copy) {
-        let class = copy.entry.action.class();
+        let Some(class) = copy.entry.action.class() else { return };
         let took_us = now_us.saturating_sub(copy.arrived_us) + Micros::from(copy.likely_unread_us);
-        if class.is_some() {
-            self.latencies[usize::from(LaneKind::of(class) == LaneKind::Orders)].add(took_us);
-        }
-        if class == Some(Class::Take) {
+        self.latencies[usize::from(LaneKind::of(Some(class)) == LaneKind::Orders)].add(took_us);
+        if class == Class::Take {
             self.takes.add(took_us);
         }
+        self.stages.add(Stage::Unread, class, copy.likely_unread_us.into());
+        self.stages.add(Stage::Gateway, class, copy.since_us.saturating_sub(copy.arrived_us));
+        self.stages.add(Stage::Seal, class, now_us.saturating_sub(copy.acked_us));
+        let replies = &mut self.replies[class as usize];
+        if replies.is_multiple_of(TIMED_ONE_IN) && self.timed_replies.len() < MOST_TIMED {
+            self.timed_replies.push((copy.connection, class));
+        }
+        *replies = replies.wrapping_add(1);
     }
 
     pub fn report(&self, status: &mut Status) {
@@ -102,5 +119,6 @@ impl Tally {
             latency.report("gateway_latency_seconds", class, status);
         }
         self.takes.report("gateway_take_seconds", "take", status);
+        self.stages.report(status);
     }
 }

@@ -89,7 +89,7 @@ impl Feed {
         let sent = self.sent?;
         if sent > view.last_held() {
             self.sent = Some(view.last_held());
-            return Some(ToExecutor::Committed { anchors: Vec::new(), newest, active });
+            return Some(ToExecutor::Committed { anchors: Vec::new(), newest, active, waits: Vec::new() });
         }
         if sent < base {
             self.sent = None;
@@ -111,6 +111,6 @@ impl Feed {
         }
         (self.sent, self.told_active, self.told_newest) = (Some(sent + count), active, true);
         let anchors = chain.from(sent + 1).take(count as usize).cloned().collect();
-        Some(ToExecutor::Committed { anchors, newest, active })
+        Some(ToExecutor::Committed { anchors, newest, active, waits: Vec::new() })
     }
 }

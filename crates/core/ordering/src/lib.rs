@@ -85,6 +85,7 @@ mod stranded;
 mod stuck;
 mod survivors;
 mod suspicion;
+mod timing;
 mod trail;
 mod upgrading;
 mod view;

@@ -12,7 +12,7 @@ use tidewater_types::clock::Reading;
 use tidewater_types::dag::{Anchor, Proof, Standing, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
+use tidewater_types::peer::{Message, Progress, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
@@ -31,6 +31,7 @@ use crate::pruning::Pruning;
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
 use crate::stand_in::{self, StandIn};
+use crate::timing::Timing;
 use crate::view::View;
 use crate::visit::Visit;
 use crate::{losses, stranded, upgrading};
@@ -64,6 +65,7 @@ pub struct Primary {
     /// When the seal of each block was written, from the newest committed one on. A new term can drop the rest.
     sealed_us: BTreeMap<Height, Micros>,
     stand_in: StandIn,
+    timing: Timing,
     progress_due_us: Micros,
     /// As the workers were last told.
     is_cut_off: bool,
@@ -107,6 +109,7 @@ impl Primary {
             joined: None,
             sealed_us: BTreeMap::new(),
             stand_in: StandIn::default(),
+            timing: Timing::default(),
             progress_due_us: 0,
             is_cut_off: false,
             dialled: false,
@@ -186,6 +189,7 @@ impl Primary {
                 NodeId::Worker(replica, shard),
                 ToPrimary::Receipts { incarnation, opened, pruned, starved, sync_us, watermark, lanes },
             ) if replica == self.view.me => {
+                self.timing.note_receipts(now_us, &lanes);
                 let holdings = &mut self.view.holdings;
                 holdings.record(now_us, shard, incarnation, opened, &lanes);
                 holdings.note_pruned(pruned);
@@ -299,6 +303,7 @@ impl Primary {
     }
 
     pub(crate) fn vote_and_commit(&mut self, now_us: Micros) {
+        self.timing.note_tip(now_us, &self.view);
         let View { chain, peers, holdings, me, .. } = &mut self.view;
         let term = chain.term();
         // Successors are chosen by the votes that come with suspicions. A later one would outrank the choice.
@@ -516,7 +521,10 @@ impl Machine for Primary {
         // However few anchors an executor has left to run, it may have given their outcomes before it restarted.
         let replayed = self.has_replayed();
         let trading = self.is_trading() && replayed;
-        while let Some(message) = self.feed.next(now_us, &self.view, floor, trading) {
+        while let Some(mut message) = self.feed.next(now_us, &self.view, floor, trading) {
+            if let ToExecutor::Committed { anchors, waits, .. } = &mut message {
+                *waits = self.timing.waits(now_us, self.view.me, anchors);
+            }
             out.send(NodeId::Executor(self.view.me), message);
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.

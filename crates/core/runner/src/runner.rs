@@ -100,6 +100,11 @@ impl Runner {
         self.job.is_none().then_some(self.done.len())
     }
 
+    /// Of the job that is under way.
+    pub fn steps_left(&self) -> usize {
+        self.job.as_ref().map_or(0, |job| job.steps.len())
+    }
+
     pub fn done(&self) -> Done {
         let extra = self.engine.live().map_or(0, |engine| engine.extra_work_total());
         Done { cost: self.listed.cost + extra, ..self.listed }

@@ -14,6 +14,7 @@ use crate::author::Author;
 use crate::delayed_retries::DelayedRetries;
 use crate::filter::DuplicateFilter;
 use crate::second_attempts::SecondAttempts;
+use crate::timing::Timing;
 use crate::watermark::Arrivals;
 
 /// Trials use no share, so this bounds them: enough for hundreds of gateways at once.
@@ -31,6 +32,7 @@ pub struct Intake {
     /// Copies that this worker passed on, and the engine refused.
     pub refused: u64,
     pub delayed_retries: DelayedRetries,
+    pub timing: Timing,
     second_attempts: SecondAttempts,
     trials: Bucket,
     scratch: Vec<u8>,
@@ -47,6 +49,7 @@ impl Intake {
             duplicates: 0,
             refused: 0,
             delayed_retries: DelayedRetries::new(layout, replica),
+            timing: Timing::default(),
             second_attempts: SecondAttempts::default(),
             trials: Bucket::default(),
             scratch: Vec::new(),
@@ -112,6 +115,7 @@ impl Intake {
                         && !self.filter.turns_away(entry.key, print) => {}
                 Err(throttle) => return Err(Decline::Throttled(offer.class, throttle)),
             }
+            self.timing.took(now_us, kind, class);
         }
         self.filter.insert(entry.key, print, !copy.is_repeat);
         self.authors[kind as usize].push(&self.scratch, entry.action.cost());

@@ -15,6 +15,7 @@ mod missing_batches;
 mod repair;
 mod second_attempts;
 mod settings;
+mod timing;
 mod watermark;
 mod worker;
 

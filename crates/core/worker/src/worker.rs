@@ -184,6 +184,7 @@ impl Worker {
             (NodeId::Gateway(gateway), ToWorker::Submit { mut copies, watermark, sent_us }) => {
                 let held_us = self.transits.entry(gateway).or_default().note(now_us, sent_us);
                 copies.iter_mut().for_each(|copy| copy.unread_us = copy.unread_us.saturating_add(held_us));
+                self.intake.timing.held_us = held_us;
                 self.submit(now, gateway, &copies, out);
                 self.intake.arrivals.gateways.note(now_us, gateway, watermark);
             }
@@ -450,6 +451,7 @@ impl Worker {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
                 let (packed, list_price) = author.cut(now_us, since, watermark);
+                self.intake.timing.cut(now_us, packed.0.lane.kind, packed.0.tip.seq);
                 assert!(self.batch_store.store(&packed)?, "a lane has one batch at each place");
                 self.pass_on(&packed, list_price);
                 out.multicast(self.peers(), ToWorker::Batch { batch: packed, list_price });
@@ -482,6 +484,9 @@ impl Worker {
             out.send(primary, ToPrimary::Arrived(std::mem::take(to_show)));
         }
         let authors = &self.intake.authors;
+        for own in lanes.iter().filter(|it| it.lane == authors[it.lane.kind as usize].lane) {
+            self.intake.timing.synced(now_us, own.lane.kind, own.tip.seq);
+        }
         let seqs =
             authors.iter().all(|it| it.is_empty()).then(|| authors.each_ref().map(|it| it.newest_seq()));
         self.intake.arrivals.advance(now_us, watermark, seqs, &self.timers);
@@ -687,6 +692,7 @@ impl Machine for Worker {
         status.add("refused_by_engine_total", &[], self.intake.refused as f64);
         status.add("log_whole", &[], self.batch_store.is_trusted().into());
         status.add("log_bytes", &[], self.batch_store.disk_bytes() as f64);
+        self.intake.timing.report(&mut status);
         self.intake.admission.report(now.mono_us, &mut status);
         status
     }

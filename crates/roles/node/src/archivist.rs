@@ -103,6 +103,7 @@ impl Machine for WithArchivist {
 
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let again_us = self.executor.poll(now, out)?;
+        self.executor.note_time(mono_us());
         RESTING_ORDERS.store(self.executor.resting_orders(), Relaxed);
         if self.executor.take_has_sent() {
             (self.ring)();

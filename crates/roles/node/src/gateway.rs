@@ -12,6 +12,7 @@ mod public_certificate;
 mod sockets;
 #[cfg(test)]
 mod tests;
+mod timed_replies;
 mod unread;
 
 use tidewater_config::{ClusterFile, tls};
@@ -109,6 +110,10 @@ pub(crate) fn run(
                 None => sockets.send(now, connection, &reply),
             }
         }
+        let heard_us = driver.net.unseen_since_us().midpoint(now.mono_us);
+        gateway
+            .timed_replies()
+            .for_each(|(connection, class)| sockets.time_reply(connection, class, heard_us));
         bridged.review(now, &mut gateway);
         if sockets.write(now, &mut gateway) || unread || unbridged {
             deadline_us = 0;

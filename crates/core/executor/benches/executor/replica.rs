@@ -58,7 +58,10 @@ impl Replica {
             self.receive(NodeId::Worker(ME, shard), borsh::from_slice(&bytes).expect("it was just encoded"));
         }
         let (anchors, newest) = (vec![commit.anchor.clone()], commit.anchor.id.index + waiting);
-        self.receive(NodeId::Primary(ME), ToExecutor::Committed { anchors, newest, active: true });
+        self.receive(
+            NodeId::Primary(ME),
+            ToExecutor::Committed { anchors, newest, active: true, waits: Vec::new() },
+        );
         while self.poll() {}
     }
 

@@ -160,6 +160,7 @@ impl Machine for Executor {
                 self.take_snapshot(now_us);
             }
         }
+        self.note_time(now_us);
         self.hear_archivist(now_us, out)?;
         let more =
             !self.report.is_backed_up && self.queue.has_room_for_a_block() && self.execute(now_us, out)?;

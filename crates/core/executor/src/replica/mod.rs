@@ -6,6 +6,7 @@
 mod lanes;
 mod reserve;
 mod source;
+mod timing;
 
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 use self::lanes::Lanes;
 use self::reserve::Reserve;
 use self::source::Source;
+use self::timing::Timing;
 use crate::feed::Feed;
 
 /// Serving starts within the first of these many anchors of the newest, and stops beyond the second.
@@ -68,6 +70,7 @@ pub struct ReplicaFeed {
     policy_sent: Option<(Rules, u64, Option<u32>)>,
     /// When they are next told that it still holds.
     confirm_at_us: Micros,
+    timing: Timing,
 }
 
 impl ReplicaFeed {
@@ -92,6 +95,7 @@ impl ReplicaFeed {
             reserve: Reserve::default(),
             policy_sent: None,
             confirm_at_us: 0,
+            timing: Timing::default(),
             layout,
         }
     }
@@ -231,7 +235,10 @@ impl Feed for ReplicaFeed {
             (NodeId::Worker(replica, shard), ToExecutor::DiskLow(is_low)) if replica == self.replica => {
                 self.low_workers = self.low_workers & !(1 << shard.0) | u64::from(is_low) << shard.0;
             }
-            (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active }) => {
+            (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active, waits }) => {
+                if self.caught_up {
+                    self.timing.commit(now_us, waits);
+                }
                 (self.newest, self.active) = (newest, active);
                 if newest < self.taken.id.index {
                     context.out.send(from, ToPrimary::Ahead(self.taken.clone()));
@@ -310,16 +317,22 @@ impl Feed for ReplicaFeed {
     fn next_job(&mut self) -> Option<Job> {
         let next = self.anchors.front()?;
         if !moved(&self.taken, next).all(|(lane, tip)| self.lanes.holds(lane, tip)) {
+            self.timing.lack_batches();
             return None;
         }
         let anchor = self.anchors.pop_front()?;
         let (mut steps, mut quiet) = (VecDeque::from([Step::Advance(anchor.time)]), 0);
         for (lane, tip) in batches(&self.taken, &anchor) {
+            let first = steps.len();
             steps.extend(self.lanes.take(lane, tip).filter(|body| !body.is_empty()).map(Step::Apply));
+            if lane.replica == self.replica {
+                self.timing.start_lane(anchor.id.index, lane, &steps, first);
+            }
             if lane.kind == LaneKind::Cancels {
                 quiet = steps.len();
             }
         }
+        self.timing.start(anchor.id.index, steps.len());
         // An extra turn of the loop is worth its cost only if it spares quiet cancels a wait.
         let urgent = steps.range(quiet..).map(Step::bytes).sum::<usize>() > WAIT_BYTES;
         self.reserve.note(&anchor, || steps.iter().map(Step::bytes).sum());
@@ -349,6 +362,10 @@ impl Feed for ReplicaFeed {
             }
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
+    }
+
+    fn note_time(&mut self, now_us: Micros, steps_left: usize) {
+        self.timing.note_time(now_us, steps_left);
     }
 
     fn set_disk_low(&mut self, is_low: bool) {
@@ -384,6 +401,7 @@ impl Feed for ReplicaFeed {
     }
 
     fn describe(&self, status: &mut Status) {
+        self.timing.report(status);
         status.add("lag_anchors", &[], self.lag() as f64);
         status.add("cached_batch_bytes", &[], self.lanes.bytes() as f64);
         for source in &self.sources {

@@ -423,7 +423,7 @@ impl World {
             } else {
                 node.followed = Some(newest.max(after));
                 let anchors = self.chain.iter().skip(after as usize + 1).cloned().collect();
-                ToExecutor::Committed { anchors, newest, active: self.active }
+                ToExecutor::Committed { anchors, newest, active: self.active, waits: Vec::new() }
             };
             self.wire.push_back((NodeId::Primary(replica), id, message.into()));
         }

@@ -27,6 +27,9 @@ pub enum ToExecutor {
         anchors: Vec<Arc<Anchor>>,
         newest: u64,
         active: bool,
+        /// A primary shares its executor's process, so these are never encoded.
+        #[borsh(skip)]
+        waits: Vec<LaneWait>,
     },
     /// From its primary: it keeps no anchors up to `base`, so fetch a snapshot that covers them.
     NeedSnapshot {
@@ -188,4 +191,16 @@ pub enum StateOffer {
     /// One is being written. Ask again.
     Soon,
     Nothing,
+}
+
+/// How long an anchor's batches of one of this replica's own lanes took to commit, once its worker had synced them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneWait {
+    pub anchor: u64,
+    pub lane: LaneId,
+    /// Until the first anchor of a leader that had them.
+    pub proposal_us: Micros,
+    /// From that until the anchor that named them.
+    pub held_us: Micros,
+    pub vote_us: Micros,
 }

@@ -14,9 +14,10 @@ use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_net::{Readiness, TlsStream, Wake};
 use tidewater_types::client::{Reply, Update, Verdict};
 use tidewater_types::machine::Now;
-use tidewater_types::{Micros, Refusal};
+use tidewater_types::{Class, Micros, Refusal};
 
 use super::pressure::{Behind, Pressure};
+use super::timed_replies::TimedReplies;
 use super::unread::{self, Unread};
 use super::{acceptor, backends};
 
@@ -76,6 +77,7 @@ struct Client {
     /// What may be left of the input that a review found waiting, and how long it has waited since.
     unread: Option<(usize, Micros)>,
     arrivals: Unread,
+    timed: TimedReplies,
     awaits_write: [bool; 6],
     throttled_until_us: Micros,
     /// Unknown until it logs in, or is answered without having done so.
@@ -173,6 +175,7 @@ impl Sockets {
                 awaits_read: true,
                 unread: None,
                 arrivals,
+                timed: TimedReplies::default(),
                 awaits_write: [false; 6],
                 is_visitor: None,
                 throttled_until_us: 0,
@@ -303,6 +306,13 @@ impl Sockets {
         client.queue_write(now.mono_us, id, queue, &mut self.writers);
     }
 
+    /// Times a reply that has been [sent](Self::send), from `since_us` until its socket takes it.
+    pub fn time_reply(&mut self, id: ConnectionId, class: Class, since_us: Micros) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.timed.push(client.stream.backlog_bytes(), class, since_us);
+        }
+    }
+
     /// Says whether there is work for another turn.
     pub fn write(&mut self, now: Now, gateway: &mut Gateway) -> bool {
         let mut more = !self.arrivals.is_empty();
@@ -355,11 +365,13 @@ impl Sockets {
         if client.stream.can_flush() {
             client.wrote_us = now.mono_us;
         }
+        let before_bytes = client.stream.backlog_bytes();
         if client.stream.flush_chunk().is_err() {
             self.close(id, gateway);
             return 0;
         }
         let backlog_bytes = client.stream.backlog_bytes();
+        client.timed.written(before_bytes - backlog_bytes, gateway);
         if backlog_bytes == 0 && client.close_at_us.is_some() {
             client.stream.end_output();
         }

@@ -144,9 +144,11 @@ serving                      1 while this node is caught up, and answers gateway
 snapshot_bytes               The size of the newest snapshot
 snapshot_height              The block of the newest snapshot
 source_changes               Times that the executor turned to another worker for batches
+stage_seconds                Time that messages spent in each stage of their way. The means of all stages add up to the latency
 stall_seconds                The longest recent time for which this primary's thread did not run
 taking_traders               1 while this gateway for traders is ready
 term                         The highest term that this replica has promised
+thread_cpu_seconds           CPU time that the process's running threads of each name have used
 trading_disks_full           1 while nearly full disks allow only cancels
 trading_reopening            1 while orders may rest, and none trades
 trading_stopped              1 while the operator has stopped trading, or has yet to confirm the clock

@@ -72,7 +72,9 @@ fn load(world: &mut World, old: &Stopped) -> Result<(), Failure> {
         world.witness.newest = header;
         world.witness.proofs.watched_from.0 = header.height.0 + 1;
     }
-    let committed = ToExecutor::Committed { anchors: old.anchors.clone(), newest: 0, active: false }.into();
+    let committed =
+        ToExecutor::Committed { anchors: old.anchors.clone(), newest: 0, active: false, waits: Vec::new() }
+            .into();
     world.witness.overhear(NodeId::Primary(ReplicaId(0)), &committed, &mut Coverage::default());
     for index in 0..world.nodes.len() {
         let at_us = world.now_us() + world.random.random_range(0..10 * MS);
