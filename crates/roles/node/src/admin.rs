@@ -160,6 +160,9 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
             status.add("authorities_digest", &[], admin.trust.authorities.into());
             status.add("issuer_digest", &[], admin.trust.issuer.unwrap_or(0).into());
             status.add("wall_clock_seconds", &[], now().wall_ms as f64 / 1e3);
+            for (thread, cpu_s) in crate::usage::threads_cpu_s() {
+                status.add("thread_cpu_seconds_total", &[("thread", &thread)], cpu_s);
+            }
         }
         reports.push(Report {
             node: NodeName(remote.node),

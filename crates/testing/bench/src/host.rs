@@ -1,4 +1,5 @@
-//! Measures what the machine took from this process in the measured time: stolen CPU, and stalls.
+//! Measures what the machine took from this process in the measured time: stolen CPU, and stalls. It also reads the process's own
+//! CPU time.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -6,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
+use nix::time::ClockId;
 use tidewater_check::history::Host;
 use tidewater_types::Micros;
 
@@ -14,6 +16,9 @@ use crate::clock;
 const NAP_US: Micros = 5_000;
 /// A nap that ends this late is a stall.
 const STALL_US: Micros = 5_000;
+/// CPU time is read this often, unless that would make too many readings.
+const READING_US: Micros = 20_000;
+const MOST_READINGS: u64 = 10_000;
 
 /// Watches from `start_us`, once that is set, and then saves what it saw in the history.
 pub(crate) fn watch(
@@ -33,15 +38,24 @@ fn observe(name: String, end_us: Micros) -> Host {
     let mut host = Host { name, ..Host::default() };
     let before = CpuTicks::read();
     let mut now_us = clock::now_us();
+    let every_us = READING_US.max(end_us.saturating_sub(now_us) / MOST_READINGS);
+    host.cpu_s.push((now_us, own_cpu_s()));
     while now_us < end_us {
         thread::sleep(Duration::from_micros(NAP_US));
         let asleep_us = std::mem::replace(&mut now_us, clock::now_us());
         let late_us = (now_us - asleep_us).saturating_sub(NAP_US);
         host.stalls += u64::from(late_us > STALL_US);
         host.longest_stall_ms = host.longest_stall_ms.max(late_us as f64 / 1e3);
+        if host.cpu_s.last().is_some_and(|&(read_us, _)| now_us >= end_us.min(read_us + every_us)) {
+            host.cpu_s.push((now_us, own_cpu_s()));
+        }
     }
     host.stolen_percent = before.zip(CpuTicks::read()).map(|(before, after)| after.stolen_percent(before));
     host
+}
+
+pub(crate) fn own_cpu_s() -> f64 {
+    ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(0.0, |it| Duration::from(it).as_secs_f64())
 }
 
 /// Over all of the machine's cores, since it booted.

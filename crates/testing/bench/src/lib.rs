@@ -18,6 +18,7 @@ mod host;
 pub mod local;
 mod meter;
 pub mod parts;
+mod profile;
 mod roster;
 pub mod setup;
 mod site;

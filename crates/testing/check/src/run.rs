@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use tidewater_types::{GatewayId, HolderId, Micros, SenderId};
 
 use crate::faults::Faults;
-use crate::history::{Expect, Facts, Group, Sender, invalid};
+use crate::history::{Expect, Facts, Group, Profile, Sender, invalid};
+use crate::tally::Scope;
 
 pub(crate) const SECOND_US: Micros = 1_000_000;
 /// Shares depend on traffic this many seconds either side of a copy.
@@ -43,7 +44,7 @@ impl<'a> Run<'a> {
         Ok(Self {
             facts,
             faults: Faults::new(&facts.faults),
-            bursts: cancel_bursts(facts),
+            bursts: facts.cancel_bursts(BURST_TAIL_US),
             senders: facts.senders.iter().map(|&sender| (sender.id, sender)).collect(),
             weights: facts.weights.iter().copied().collect(),
             regions: facts.gateways.iter().map(|gateway| (gateway.id, gateway.region)).collect(),
@@ -80,6 +81,12 @@ impl<'a> Run<'a> {
         self.bursts.get(place)?.contains(&at_us).then_some(place as u32)
     }
 
+    /// Those of the measured time and of the bursts, if the history has them, each with the scope of its figures.
+    pub fn profiles(&self) -> [Option<(&'a Profile, Scope)>; 2] {
+        [(&self.facts.profile, 0), (&self.facts.burst_profile, 1)]
+            .map(|(profile, number)| Some((profile.as_ref()?, Scope::Profile(number))))
+    }
+
     /// The limit of `stalled` for a gap between blocks at this time.
     pub fn longest_gap_us(&self, gap: &Range<Micros>) -> Micros {
         LONGEST_GAP_US.max(4 * (self.facts.longest_round_trip_us + self.faults.added_round_trip_us(gap)))
@@ -105,18 +112,4 @@ impl<'a> Run<'a> {
     pub fn clock_s(&self, at_us: Micros) -> f64 {
         (i128::from(at_us) - i128::from(self.facts.start_us)) as f64 / 1e6
     }
-}
-
-fn cancel_bursts(facts: &Facts) -> Vec<Range<Micros>> {
-    let with_cancels = facts.bursts.iter().filter(|burst| burst.cancels);
-    let mut spans: Vec<_> = with_cancels.map(|burst| burst.start_us..burst.end_us + BURST_TAIL_US).collect();
-    spans.sort_by_key(|span| span.start);
-    spans.dedup_by(|later, earlier| {
-        let overlaps = later.start < earlier.end;
-        if overlaps {
-            earlier.end = earlier.end.max(later.end);
-        }
-        overlaps
-    });
-    spans
 }

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use hdrhistogram::Histogram;
-use tidewater_types::Micros;
+use tidewater_types::{Class, Micros};
 
 use crate::run::{Run, SECOND_US};
 
@@ -37,6 +37,8 @@ pub(crate) enum Scope {
         fault: u32,
         affected: bool,
     },
+    /// The keys that were due in the time of one of [`Run::profiles`].
+    Profile(u8),
 }
 
 /// Whom a fault's figure covers.
@@ -87,6 +89,10 @@ pub(crate) enum Count {
     LateFromClient,
     LateOnlyFromClient,
     SlowToFailOver,
+    /// Keys with an outcome, and the sums of their microseconds until they were sent and until that came.
+    Answered(Class),
+    UnsentUs(Class),
+    AnsweredUs(Class),
 }
 
 /// In microseconds, except for `Blocks`.
@@ -111,7 +117,12 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn count(&mut self, scope: Scope, count: Count) {
-        *self.counts.entry((scope, count)).or_default() += 1;
+        self.add(scope, count, 1);
+    }
+
+    pub fn add(&mut self, scope: Scope, count: Count, amount: u64) {
+        let total = self.counts.entry((scope, count)).or_default();
+        *total = total.saturating_add(amount);
     }
 
     pub fn wait(&mut self, scope: Scope, wait: Wait, value: u64) {
@@ -122,7 +133,7 @@ impl Tally {
 
     pub fn merge(&mut self, other: Self) {
         for (key, count) in other.counts {
-            *self.counts.entry(key).or_default() += count;
+            self.add(key.0, key.1, count);
         }
         for (key, theirs) in other.waits {
             match self.waits.get_mut(&key) {

@@ -27,7 +27,7 @@ pub(crate) use self::oracle::Oracle;
 use crate::generator::DRAIN_US;
 use crate::setup::succeeded;
 use crate::site::log_in;
-use crate::{Roster, Site, Start, clock, facts, headers, host};
+use crate::{Roster, Site, Start, clock, facts, headers, host, profile};
 
 /// The quiet before the clock starts, in which admission forgets the traffic of set-up.
 pub const LEAD_IN_US: Micros = 1_000_000;
@@ -51,11 +51,12 @@ pub fn run(site: &Arc<Site>, population: &Population, history: &Path, start: Sta
     conductor.begin_at(start_us);
     let host =
         host::watch("conductor".into(), history.into(), Arc::new(start_us.into()), workload.duration_us)?;
+    let mut facts = facts::of_run(site, population, &roster, &policy, start_us);
+    [facts.profile, facts.burst_profile] = profile::watch(site, &facts);
     // Generators have finished by then, so the audit is above every outcome that they saw.
     std::thread::sleep(clock::until(start_us + workload.duration_us + DRAIN_US + LEAD_IN_US));
     conductor.finish()?;
     host.join().expect("watching does not panic")?;
-    let mut facts = facts::of_run(site, population, &roster, &policy, start_us);
     facts.faults = facts::scheduled_faults(site, workload, start_us);
     Ok(facts.save(history)?)
 }

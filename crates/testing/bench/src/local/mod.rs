@@ -24,7 +24,7 @@ use self::faults::FaultInjector;
 use self::scratch::Scratch;
 use crate::conductor::{Conductor, LEAD_IN_US};
 use crate::generator::{SPARE_FILES, most_open_files};
-use crate::{Meter, Site, clock, facts, setup, wiring};
+use crate::{Meter, Site, clock, facts, profile, setup, wiring};
 
 const STARTING: Duration = Duration::from_secs(60);
 const WATCHING: Duration = Duration::from_millis(50);
@@ -125,13 +125,21 @@ fn play(
     children.begin_at(start_us)?;
     let mut facts = facts::of_run(&site, population, &roster, &policy, start_us);
     step(meter, &format!("playing `{}` with seed {}", workload.name, workload.seed));
-    (facts.faults, facts.takeovers_us, facts.resources) = thread::scope(|scope| {
-        let faults = scope.spawn(|| injector.run(start_us));
-        let takeovers = scope.spawn(|| takeovers::watch(cluster, workload, start_us));
-        let resources = watch(cluster, &mut children, meter, start_us, facts.end_us)?;
-        let takeovers_us = takeovers.join().expect("asking does not panic");
-        anyhow::Ok((faults.join().expect("a fault does not panic")?, Some(takeovers_us), resources))
-    })?;
+    (facts.faults, facts.takeovers_us, facts.resources, [facts.profile, facts.burst_profile]) =
+        thread::scope(|scope| {
+            let profiles = scope.spawn(|| profile::watch(&site, &facts));
+            let faults = scope.spawn(|| injector.run(start_us));
+            let takeovers = scope.spawn(|| takeovers::watch(cluster, workload, start_us));
+            let resources = watch(cluster, &mut children, meter, start_us, facts.end_us)?;
+            let takeovers_us = takeovers.join().expect("asking does not panic");
+            let profiles = profiles.join().expect("asking does not panic");
+            anyhow::Ok((
+                faults.join().expect("a fault does not panic")?,
+                Some(takeovers_us),
+                resources,
+                profiles,
+            ))
+        })?;
 
     step(meter, "reading the audit and the blocks");
     conductor.finish()?;

@@ -40,6 +40,11 @@ pub struct Facts {
     #[serde(default)]
     pub takeovers_us: Option<Vec<Micros>>,
     pub resources: Resources,
+    /// Of the measured time, and of its bursts of cancels.
+    #[serde(default)]
+    pub profile: Option<super::Profile>,
+    #[serde(default)]
+    pub burst_profile: Option<super::Profile>,
     /// Each has a file of its own, since each machine writes one.
     #[serde(skip)]
     pub hosts: Vec<Host>,
@@ -153,6 +158,21 @@ struct Versioned<T> {
 }
 
 impl Facts {
+    /// When cancels burst, with `tail_us` after each, in order. Those that overlap are one.
+    pub fn cancel_bursts(&self, tail_us: Micros) -> Vec<Range<Micros>> {
+        let with_cancels = self.bursts.iter().filter(|burst| burst.cancels);
+        let mut spans: Vec<_> = with_cancels.map(|burst| burst.start_us..burst.end_us + tail_us).collect();
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|later, earlier| {
+            let overlaps = later.start < earlier.end;
+            if overlaps {
+                earlier.end = earlier.end.max(later.end);
+            }
+            overlaps
+        });
+        spans
+    }
+
     /// Writes the facts into a history's folder.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
         let path = folder.join(FACTS_FILE);

@@ -12,7 +12,7 @@
 //! | `facts.json` | What the run was: senders, capacity, bursts and faults |
 //! | `NAME.events` | What one thread of one load generator sent and received. There may be any number. `bench` names them `slice-I-of-N-thread-K-of-M`, and its check needs them all |
 //! | `NAME.blocks` | Whole blocks from height 1, without gaps. There is at least one |
-//! | `NAME.host` | JSON: the stolen time and the stalls that one process saw, as in the report's `hosts`. There may be any number |
+//! | `NAME.host` | JSON: the stolen time and the stalls that one process saw, as in the report's `hosts`, and readings of its CPU time. There may be any number |
 //!
 //! The histories of several machines merge by being copied into one folder. Every time is in microseconds on
 //! one clock, whose zero is arbitrary. A copy costs about 110 bytes, and its place in a block about 55.
@@ -37,6 +37,7 @@
 //! | in each fault, optional | `slowed` and `added_round_trip_us`: the replicas that it delayed, and by how much. `disks_full`. `holds_clients`: what clients sent to its gateways was held up until its end. `affected`: the gateways whose senders the report sets apart |
 //! | `takeovers_us` | When each new term was seen, or null |
 //! | `resources` | Consensus message sizes, memory and CPU, which pass into the report unchecked |
+//! | `profile`, `burst_profile`, optional | Each [`Profile`] is what the nodes' metrics said of some spans of time. They pass into the report unchecked too |
 //!
 //! # Streams
 //!
@@ -77,6 +78,7 @@ mod event;
 mod facts;
 mod fed;
 mod host;
+mod profile;
 mod recorder;
 mod stream;
 
@@ -87,6 +89,7 @@ pub use event::{ConnectionId, CopyId, Event, Reread, Sent};
 pub use facts::{Burst, Expect, Facts, Fault, Gateway, Group, Resources, Sender};
 pub use fed::Fed;
 pub use host::Host;
+pub use profile::{ClassPath, Profile, StageTime};
 pub use recorder::{BlockRecorder, Recorder};
 pub use stream::Stream;
 

@@ -1,6 +1,6 @@
 //! Adds one key to the counts and latencies of the report.
 
-use tidewater_types::{Effect, Micros, Size};
+use tidewater_types::{Class, Effect, Micros, Size};
 
 use super::Case;
 use crate::history::Fault;
@@ -29,6 +29,22 @@ impl Case<'_> {
         }
         if let Some(group) = sender.group {
             self.measure_in_group(first, group, tally);
+        }
+        self.measure_for_profiles(first, tally);
+    }
+
+    /// What clients saw of the times for which the venue gave its stages.
+    fn measure_for_profiles(&self, first: &Transmission, tally: &mut Tally) {
+        let class = first.class.map(|it| if it == Class::Exit { Class::Cancel } else { it });
+        let answer = class.zip(self.outcomes().map(|(at_us, _, _)| at_us).min());
+        for (_, scope) in self.run.profiles().into_iter().flatten().filter(|(it, _)| it.covers(first.due_us))
+        {
+            tally.add(scope, Count::Offered, self.copies.len() as u64);
+            if let Some((class, outcome_us)) = answer {
+                tally.count(scope, Count::Answered(class));
+                tally.add(scope, Count::UnsentUs(class), first.sent_us.saturating_sub(first.due_us));
+                tally.add(scope, Count::AnsweredUs(class), outcome_us.saturating_sub(first.due_us));
+            }
         }
     }
 

@@ -7,14 +7,14 @@ use hdrhistogram::Histogram;
 use tidewater_types::Micros;
 
 use super::{
-    BurstReport, Cancels, Exits, FaultReport, GroupReport, Latency, MessageBytes, Orders, Report, Spread,
-    Step,
+    BurstReport, Cancels, Exits, FaultReport, GroupReport, Latency, MessageBytes, Orders, ProfileReport,
+    Report, Spread, Step,
 };
 use crate::capacity::Capacity;
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
-use crate::history::{Expect, Fault};
+use crate::history::{Expect, Fault, Host};
 use crate::run::{Run, SECOND_US};
 use crate::stale::StaleFills;
 use crate::tally::{self, Count, Scope, Senders, Tally, Wait};
@@ -52,6 +52,8 @@ impl Report {
             start_s: run.clock_s(span.start),
             cancels: figures.cancels(Scope::Burst(number)),
         };
+        let [profile, burst_profile] =
+            run.profiles().map(|it| Some(ProfileReport::new(it?, &facts.hosts, tally)));
         let mut report = Self {
             ok: false,
             cause: None,
@@ -91,7 +93,9 @@ impl Report {
             replica_peak_rss_mb: facts.resources.replica_peak_rss_mb,
             replica_cpu_cores: facts.resources.replica_cpu_cores,
             generator_lag_ms: figures.spread([Scope::Venue], Wait::Generator),
-            hosts: facts.hosts.clone(),
+            hosts: facts.hosts.iter().map(|it| Host { cpu_s: Vec::new(), ..it.clone() }).collect(),
+            profile,
+            burst_profile,
             revocations: figures.exits(Scope::Revocations),
             groups,
             faults: facts

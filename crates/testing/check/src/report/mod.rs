@@ -32,6 +32,9 @@
 //! | `consensus_message_bytes` | `p50` and `max` |
 //! | `replica_peak_rss_mb`, `replica_cpu_cores` | Of the busiest replica with its workers |
 //! | `generator_lag_ms` | From due time to the socket |
+//! | `profile`, `burst_profile` | By the nodes' own metrics: the measured time, and the bursts of cancels with 500 ms after each. They cover `seconds`, in which `copies` were due |
+//! | `profile.cpu.ROLE` | `cores`, `ns_per_copy`, and that by `threads`, of all nodes of the role together |
+//! | `profile.cancel`, `.quote`, `.take` | The mean `client_ms`, as the sum of `generator_ms`, each of the `stages` and `other_ms`. A stage also has a `p99_ms`, rounded up to a bucket. `at_gateway_ms` is the gateways' own measure of all stages but the last |
 //! | `groups.NAME.sent`, `.executed`, `.throttled`, `.missed` | Distinct keys |
 //! | `groups.NAME.copies_unavailable`, `.copies_invalid`, `.copies_in_doubt` | Copies with those replies |
 //! | `groups.NAME.max_blocks` | The longest wait in blocks |
@@ -52,6 +55,7 @@
 mod build;
 mod chart;
 mod html;
+mod profile;
 mod steadiness;
 mod verdict;
 
@@ -61,6 +65,7 @@ use std::ops::Range;
 use serde::Serialize;
 use tidewater_types::Micros;
 
+pub use self::profile::{Breakdown, Cpu, ProfileReport};
 use crate::Promise;
 use crate::history::Host;
 
@@ -119,6 +124,9 @@ pub struct Report {
     pub replica_cpu_cores: f64,
     pub generator_lag_ms: Option<Spread>,
     pub hosts: Vec<Host>,
+    /// By the nodes' own metrics, if they could be read.
+    pub profile: Option<ProfileReport>,
+    pub burst_profile: Option<ProfileReport>,
     pub revocations: Exits,
     pub groups: BTreeMap<String, GroupReport>,
     pub faults: Vec<FaultReport>,

@@ -11,6 +11,7 @@ const LONGEST_CAUSE: usize = 300;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_profiles(f)?;
         self.write_violations(f)?;
         let Self { name, seed, topology, seconds, copies_sent, executed, executed_per_s, .. } = self;
         writeln!(f, "{name}: {seconds:.1} s on {topology}, seed {seed}")?;
@@ -206,7 +207,7 @@ impl Report {
 }
 
 /// The first column is set left and the others right. A table with no rows is left out.
-fn write_table<const COLUMNS: usize>(
+pub(super) fn write_table<const COLUMNS: usize>(
     f: &mut Formatter<'_>,
     head: [&str; COLUMNS],
     rows: impl Iterator<Item = [String; COLUMNS]>,
