@@ -3,6 +3,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use tidewater_cluster::{LocalCluster, Options};
+use tidewater_policy::stages::Stage;
 
 use crate::keys::scheduled;
 use crate::steps::Steps;
@@ -79,6 +80,16 @@ fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
     drop(cluster);
     let report = bench.run_safely(&["--step", "check", "--history", "history"]);
     assert_eq!(count(&report["groups"]["traders"]["sent"]), scheduled(SMALL, 2)["traders"]);
+
+    let profile = &report["profile"];
+    for role in ["gateway", "worker", "primary", "executor", "generator"] {
+        assert!(profile["cpu"][role]["ns_per_copy"].as_f64() > Some(0.0), "{role}: {profile}");
+    }
+    for class in ["cancel", "quote", "take"] {
+        let stages =
+            profile[class]["stages"].as_array().unwrap().iter().map(|it| it["stage"].as_str().unwrap());
+        assert!(stages.eq(Stage::ALL.map(|(_, name)| name)), "{class}: {profile}");
+    }
 }
 
 #[test]

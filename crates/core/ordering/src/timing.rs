@@ -95,6 +95,7 @@ impl Timing {
                     proposal_us: at_leader_us - synced_us,
                     held_us: proposed_us - at_leader_us,
                     vote_us: now_us.saturating_sub(proposed_us),
+                    committed_us: now_us,
                 });
             }
         }

@@ -25,6 +25,8 @@ mod recovery;
 #[cfg(test)]
 mod short_shard;
 #[cfg(test)]
+mod stages;
+#[cfg(test)]
 mod starved;
 mod stored;
 #[cfg(test)]

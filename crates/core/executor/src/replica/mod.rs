@@ -298,7 +298,10 @@ impl Feed for ReplicaFeed {
     fn handle_link(&mut self, peer: NodeId, up: bool, context: &mut Context) {
         match peer {
             NodeId::Primary(_) if up => self.follow(context.out),
-            NodeId::Primary(_) => self.active = false,
+            NodeId::Primary(_) => {
+                self.active = false;
+                self.timing.lose_primary();
+            }
             NodeId::Worker(replica, shard) => {
                 self.borrowing.retain(|&(_, worker)| worker != peer);
                 if let Some(source) = self.sources.get_mut(usize::from(shard.0))

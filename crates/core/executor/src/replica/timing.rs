@@ -34,6 +34,8 @@ struct Running {
 #[derive(Default)]
 pub struct Timing {
     now_us: Micros,
+    /// The least by which this clock has been ahead of a commit's time.
+    least_ahead_us: Option<i64>,
     /// For how long in all the next anchor has lacked a batch.
     lacked_us: Micros,
     /// Whether it does, and whether it did at `now_us` too.
@@ -49,12 +51,19 @@ pub struct Timing {
 impl Timing {
     pub fn commit(&mut self, now_us: Micros, waits: Vec<LaneWait>) {
         self.advance(now_us);
-        let (lacked_us, room) = (self.lacked_us, MOST_WAITING - self.committed.len());
-        self.committed.extend(waits.into_iter().take(room).map(|wait| Committed {
-            wait,
-            at_us: now_us,
-            lacked_us,
-        }));
+        for wait in waits.into_iter().take(MOST_WAITING - self.committed.len()) {
+            // A busy executor hears of a commit late, and the quickest so far shows by how much.
+            let ahead_us = now_us.wrapping_sub(wait.committed_us) as i64;
+            let least_us =
+                self.least_ahead_us.insert(self.least_ahead_us.map_or(ahead_us, |it| it.min(ahead_us)));
+            let at_us = now_us.saturating_sub(ahead_us.abs_diff(*least_us));
+            self.committed.push_back(Committed { wait, at_us, lacked_us: self.lacked_us });
+        }
+    }
+
+    /// The primary may have restarted, on another clock.
+    pub fn lose_primary(&mut self) {
+        self.least_ahead_us = None;
     }
 
     pub fn lack_batches(&mut self) {

@@ -203,4 +203,6 @@ pub struct LaneWait {
     /// From that until the anchor that named them.
     pub held_us: Micros,
     pub vote_us: Micros,
+    /// When that ended, by the primary's clock.
+    pub committed_us: Micros,
 }

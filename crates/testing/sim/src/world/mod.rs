@@ -300,6 +300,9 @@ impl<'a> World<'a> {
         }
         self.poll_by(now_us.saturating_add(due_us.saturating_sub(now.mono_us).max(20)), index);
         self.efforts[index].note_poll(now_us, &self.outbox);
+        if let Some(Program::Executor(it)) = &mut self.nodes[index].program {
+            it.executor.note_time(now.mono_us + self.efforts[index].done_us - now_us);
+        }
         self.carry_out(index);
         if let busy_us @ 1.. = self.efforts[index].take_us() {
             self.nodes[index].paused_until_us = now_us + busy_us;
