@@ -21,7 +21,6 @@ mod public_certificate;
 mod python;
 mod quoting;
 mod relays;
-mod released;
 mod risk;
 mod sick;
 mod stolen_gateway;

@@ -19,7 +19,6 @@ pub struct Usage {
     pub quiet: [u64; 4],
     pub used: Vec<PackedUsed>,
     /// What holders that the operator has restricted were passed. An item of no cost names the sender of the one before it.
-    /// Release 0.4.0 sends none of those, and charges nothing for them.
     restricted: Vec<(u32, u32)>,
 }
 
@@ -48,13 +47,11 @@ pub struct Used {
     /// The longest that one [waited](Offer::waited_us).
     pub waited_ms: u16,
     pub is_backlog: bool,
-    /// Its holder's messages are so large that the engine seldom sees one. Release 0.4.0 ignores this flag.
+    /// Its holder's messages are so large that the engine seldom sees one.
     pub is_unseen: bool,
 }
 
 type PackedUsed = (HolderId, SenderId, u32, u16, u8);
-/// With this flag release 0.4.0 reports pulls, which are no demand.
-const PULLS: u8 = 4;
 
 impl Used {
     #[inline]
@@ -77,9 +74,9 @@ impl Used {
         (self.holder, self.sender, self.cost, self.waited_ms, flags)
     }
 
-    pub fn unpack((holder, sender, cost, waited_ms, flags): PackedUsed) -> Option<Self> {
+    pub fn unpack((holder, sender, cost, waited_ms, flags): PackedUsed) -> Self {
         let class = Class::ALL[usize::from(flags & 3)];
-        (flags & PULLS == 0).then_some(Self {
+        Self {
             holder,
             sender,
             class,
@@ -87,7 +84,7 @@ impl Used {
             waited_ms,
             is_backlog: flags & 8 != 0,
             is_unseen: flags & 16 != 0,
-        })
+        }
     }
 }
 
@@ -104,7 +101,7 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// Release 0.4.0 ignores all of one that has `unseen`, and leaves more for the engine to refuse. So zeros are left out.
+    /// `unseen` is left out if it is all zeros.
     pub fn encode(&self) -> Vec<u8> {
         if self.unseen == [0; 4] { codec::encode(self) } else { codec::encode(&(self, self.unseen)) }
     }

@@ -85,7 +85,7 @@ impl Admission {
             }
             self.restrictions.charge(now_us, holder, sender, cost);
         }
-        for mut used in usage.used.into_iter().filter_map(Used::unpack) {
+        for mut used in usage.used.into_iter().map(Used::unpack) {
             let overlap = twins.take(used.sender, used.class, used.cost);
             used.cost -= overlap.cost;
             let mut rows =

@@ -24,9 +24,6 @@ pub struct Extent {
 
 /// Holds a folder of pieces and snapshots for each epoch. Every call blocks.
 pub trait Store: Send + Sync {
-    /// Says whether release 0.4.0 may yet have to find what is written.
-    fn share_with_the_last_release(&self, _is_shared: bool) {}
-
     /// The names that begin with `prefix` and sort after `after`, in order and with their lengths.
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>>;
 

@@ -199,7 +199,6 @@ impl Archivist {
     /// Keeps the archive in `store`, and only its newest part here, unless this node is to keep everything. A node of a lower
     /// `rank` uploads sooner.
     pub fn with_store(mut self, store: Arc<dyn Store>, scratch: Box<dyn Scratch>, rank: u64) -> Self {
-        store.share_with_the_last_release(!self.conditions.is_finalized);
         self.repairs.mirror =
             Some(Mirror::new(store.clone(), self.disk.background_queue(), rank, self.lineage));
         if !self.retention.everything {
@@ -376,7 +375,6 @@ impl Archivist {
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
         (history.stored.lacks_room, history.stored.is_disk_low) =
             (!self.space.has_spare_room(), self.space.is_low);
-        history.stored.may_fill_holes = self.conditions.is_finalized;
         history.drop_needless_marks();
         let may_add = match self.conditions.awaited_input {
             _ if is_reclaiming => MayAdd::Nothing,

@@ -105,8 +105,6 @@ pub struct Conditions {
     pub awaited_input: Option<u64>,
     /// See [`LowDisks::workers`](crate::LowDisks::workers).
     pub low_workers: u64,
-    /// Whether release 0.4.0 is shut out of the venue.
-    pub is_finalized: bool,
 }
 
 /// From the archivist.

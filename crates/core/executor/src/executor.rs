@@ -147,7 +147,7 @@ impl Executor {
             replica,
             doubt: None,
             restored_into: Epoch(0),
-            required_rules: Rules::CURRENT,
+            required_rules: Rules::UNPROVEN,
             links: Links::new(),
             dialled: false,
             is_draining: false,
@@ -195,14 +195,9 @@ impl Executor {
         self.runner.header()
     }
 
-    /// Whether release 0.4.0 is shut out of the venue, as far as this node has run.
-    fn is_finalized(&self) -> bool {
-        self.runner.anchor.required_rules() >= Rules::V5
-    }
-
     /// Old rules only replay.
     fn is_serving(&self) -> bool {
-        self.feed.is_caught_up() && self.runner.engine.live().is_some()
+        self.feed.is_caught_up() && self.runner.engine.live().is_some_and(|it| it.rules() >= Rules::CURRENT)
     }
 
     /// Runs committed work for a short while, and says whether more may be ready.
@@ -261,8 +256,7 @@ impl Executor {
     }
 
     fn note_duplicates(&mut self) {
-        // Release 0.4.0 would close a link that told it of these.
-        if let Some(engine) = self.runner.engine.live_mut().filter(|_| self.required_rules >= Rules::V5) {
+        if let Some(engine) = self.runner.engine.live_mut() {
             self.notices.note_duplicates(engine.take_duplicates());
         }
     }
@@ -397,7 +391,6 @@ impl Executor {
             needs_snapshot: impassable.or(uncovered).max(self.doubtful_anchor()),
             awaited_input: self.awaited_input,
             low_workers: self.feed.low_workers(),
-            is_finalized: self.is_finalized(),
         };
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             self.queue.send(Request::Conditions(conditions));

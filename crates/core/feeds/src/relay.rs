@@ -48,7 +48,7 @@ impl Relay {
             readers: BTreeMap::new(),
             published: Height(0),
             reached: (Height(0), 0),
-            required: Rules::CURRENT,
+            required: Rules::UNPROVEN,
             jobs: Vec::new(),
             polled_us: None,
             outage_us: timers.unavailable_us,

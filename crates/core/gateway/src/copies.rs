@@ -31,7 +31,6 @@ use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::Notice;
-use tidewater_types::seal::Rules;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
@@ -213,7 +212,6 @@ impl Copies {
         let clock = clock.ok_or(Refusal::Unavailable)?;
         let is_early = is_link
             && cx.venue.is_unconfirmed()
-            && cx.venue.rules >= Rules::V5
             && entry.key.created() > clock + KEY_FUTURE_MS
             && self.early.admit(holder, entry, cx.now.wall_ms);
         // A barred key may be by the wall clocks, and should be told the true cause.
@@ -297,7 +295,7 @@ impl Copies {
         tickets.extend(self.pending.of_key(sender, key));
         tickets.sort_unstable();
         let height = if let Fate::Ran { outcome, .. } = fate { outcome.height } else { Height::default() };
-        let mut round = self.round(from, (sender, key), height, &tickets, cx.venue.rules);
+        let mut round = self.round(from, (sender, key), height, &tickets);
         for ticket in tickets.drain(..) {
             let copy = self.pending.get(ticket).expect("just found");
             if from.of_own_copy

@@ -63,8 +63,7 @@ impl Tip {
         let is_starting = view.standing != Standing::Active
             || view.is_starting_cold()
             || tip.seal.clock == ClockState::Unconfirmed;
-        // The manuals of the releases before 0.4.0 promised that an upgrade resumes by itself.
-        let is_new = tip.height == Height(0) || tip.rules < Rules::CURRENT;
+        let is_new = tip.height == Height(0) || tip.rules < Rules::CURRENT && stopped_before_rules_4(view);
         let leap_ms = is_starting.then_some(if is_new { u64::MAX } else { LONGEST_LEAP_MS });
         Self {
             time: tip.time,
@@ -73,6 +72,13 @@ impl Tip {
             vouched: view.history.undone_until(&view.chain),
         }
     }
+}
+
+/// The manuals of the releases before 0.4.0 promised that an upgrade resumes by itself. The empty blocks on the way from their
+/// rules keep the time of the stop.
+fn stopped_before_rules_4(View { chain, .. }: &View) -> bool {
+    let newest_first = (0..=chain.tip().id.index).rev().map_while(|index| chain.get(index));
+    newest_first.take_while(|it| it.time == chain.tip().time).any(|it| it.rules < Rules::V4)
 }
 
 #[derive(Default)]

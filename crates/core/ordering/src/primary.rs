@@ -352,7 +352,7 @@ impl Primary {
         let target = if joined.id.index < view.chain.base().id.index { view.chain.base() } else { joined };
         // The anchor that ends the old rules has the time of the stop, which the clock must not run on from.
         if view.standing != Standing::Active
-            && committed.rules >= Rules::CURRENT
+            && (committed.rules >= Rules::CURRENT || committed.id.index == 0)
             && view.chain.synced().1 >= target.id
             && (view.holdings.missing(target) == 0
                 && self.feed.snapshot() >= view.holdings.replay_floor(&view.chain)
@@ -455,7 +455,7 @@ impl Primary {
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));
         }
-        if view.rules.required > Rules::CURRENT {
+        if view.rules.required > Rules::UNPROVEN {
             out.multicast(self.workers(), ToWorker::Require(view.rules.required));
         }
     }

@@ -33,13 +33,18 @@ pub enum FinalizeError {
 }
 
 /// What one replica's nodes can run.
-#[derive(Default)]
 pub struct OwnRules {
     /// Of those that are linked.
     pub workers: BTreeMap<Shard, Rules>,
     pub prepared: Rules,
     /// As the links have been told.
     pub required: Rules,
+}
+
+impl Default for OwnRules {
+    fn default() -> Self {
+        Self { workers: BTreeMap::new(), prepared: Rules::CURRENT, required: Rules::UNPROVEN }
+    }
 }
 
 impl OwnRules {

@@ -198,7 +198,7 @@ impl Anchor {
             start: Start::Cold,
             cut: Cut::empty(shards),
             undealt: 0,
-            rules: Rules::CURRENT,
+            rules: Rules::UNPROVEN,
             next_rules: None,
             seal: Seal::default(),
             successors: std::array::from_fn(|replica| ReplicaId(replica as u8)),

@@ -53,8 +53,6 @@ pub struct Bucket {
     doublings: AtomicU32,
     /// The prefix as it was given, and with the percent signs that releases up to 0.4.0 put in.
     prefixes: [Path; 2],
-    /// Whether a store that has neither gets the second.
-    prefers_escaped: AtomicBool,
     /// The one that is in use.
     root: OnceLock<Path>,
     /// It runs on the thread of whoever calls.
@@ -89,7 +87,6 @@ impl Bucket {
             silence: SILENCE,
             doublings: AtomicU32::new(0),
             prefixes: [Path::parse(prefix).unwrap_or_else(|_| Path::from(prefix)), Path::from(prefix)],
-            prefers_escaped: AtomicBool::new(false),
             root: OnceLock::new(),
             runtime,
         })
@@ -143,7 +140,7 @@ impl Bucket {
             }
         }
         // The first file settles it, whoever writes that.
-        Ok(if self.prefers_escaped.load(Relaxed) { escaped } else { given })
+        Ok(given)
     }
 
     fn folder(&self, epoch: Epoch) -> io::Result<Path> {
@@ -190,11 +187,6 @@ fn venue_folder(genesis: &Genesis) -> String {
 }
 
 impl Store for Bucket {
-    /// That one knows only the escaped prefix.
-    fn share_with_the_last_release(&self, is_shared: bool) {
-        self.prefers_escaped.store(is_shared, Relaxed);
-    }
-
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
         self.list_between(epoch, after.unwrap_or(prefix), &format!("{prefix}{}", char::MAX))
     }

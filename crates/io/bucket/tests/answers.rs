@@ -84,11 +84,6 @@ fn a_prefix_is_used_as_given_unless_an_earlier_release_has_stored_files_under_it
     put(&open(url, &[], given)).unwrap();
     put(&open(url, &["live%7E1/epoch-0000/input", "live~1/spans/span"], given)).unwrap();
     let escaped = |head: &str| if head.starts_with("PUT /record/live%257E1/") { 200 } else { 400 };
-    // A node may look at the store before it knows the venue.
-    let shared = open(url, &[], escaped);
-    shared.list(Epoch(0), "input", None).unwrap();
-    shared.share_with_the_last_release(true);
-    put(&shared).unwrap();
     put(&open(url, &["live%7E1/epoch-0000/input"], escaped)).unwrap();
 }
 

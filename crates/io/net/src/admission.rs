@@ -9,7 +9,7 @@ use tidewater_types::epoch::Lineage;
 use tidewater_types::seal::Rules;
 use tidewater_types::{Digest, Epoch, Micros, NodeId, release};
 
-use crate::Versions;
+use crate::{Versions, survey};
 
 /// A process that has been heard this recently is alive, and keeps its link against a younger one.
 const ALIVE_US: Micros = 300_000;
@@ -110,9 +110,9 @@ impl Admission {
             upstream: None,
             has_new_members: false,
             mine,
-            required: Rules::CURRENT,
+            required: Rules::UNPROVEN,
             restored: cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default(),
-            versions: Versions::spoken(),
+            versions: Versions::at_first(),
             started_us: now_us,
             newest,
             duplicate_us: None,
@@ -145,6 +145,14 @@ impl Admission {
         let is_final = release::stops_at_the_word_of(self.mine.node, theirs.node, has_dialled)
             && theirs.lineage.epoch >= self.mine.lineage.epoch.max(self.restored);
         self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });
+    }
+
+    /// A peer may trade under rules that this release only replays. Nothing else in its greeting counts.
+    pub(crate) fn note_old_rules(&mut self, theirs: &Credentials) {
+        let is_trading = matches!(theirs.node, NodeId::Primary(_)) && theirs.lineage.is_live;
+        if is_trading && !self.versions.is_proven() && self.check_membership(theirs).is_ok() {
+            self.news.push(News::Expelled(survey::advice(theirs.node)));
+        }
     }
 
     /// This node shuts a peer's release out. It must still hear of a restore that has undone the upgrade.

@@ -19,7 +19,7 @@ use crate::poller::{BOTH_WAYS, Owner};
 use crate::versions::Versions;
 use crate::{Readiness, TlsStream, mono_us, socket};
 
-const MAX_GREETING_BYTES: usize = 256;
+pub(crate) const MAX_GREETING_BYTES: usize = 256;
 /// The answer to a follower's greeting is followed by the [`Members`], of about ten bytes a node.
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// Beyond this many callers without a link, the address with the most loses its oldest. So silent ones keep no peer out.
@@ -27,12 +27,14 @@ const MAX_CALLERS: usize = 4096;
 const ACCEPTS_PER_TURN: usize = 64;
 const ACCEPT_AGAIN_US: Micros = 5_000;
 const PATIENCE_US: Micros = 3_000_000;
+/// How the handshake of a [survey](crate::survey) ends, which is no cause for a warning.
+const SURVEYED: ErrorKind = ErrorKind::Unsupported;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Hello {
-    versions: Versions,
+pub(crate) struct Hello {
+    pub versions: Versions,
     venue: Digest,
-    from: Credentials,
+    pub from: Credentials,
     /// Why the end that was dialled will not have the link.
     refusal: Option<Refusal>,
     /// The dialler's random name for the pair of connections. The other end sends 0.
@@ -279,7 +281,7 @@ impl Handshakes {
 
     fn refuse(&mut self, error: &io::Error) {
         let refusal = error.to_string();
-        if refusal != self.last_refusal {
+        if refusal != self.last_refusal && error.kind() != SURVEYED {
             tracing::warn!(%error, "an incoming connection did not become a link");
             self.last_refusal = refusal;
         }
@@ -306,7 +308,9 @@ impl Handshake {
         let Some(frame) = split_frame(&mut bytes, most).map_err(io::Error::other)? else {
             return open;
         };
-        let is_answered = self.dialled.is_none() && !mine.may_wrongly_stop(frame);
+        // An earlier release would take an answer for a link, unless it says that the venue's upgrade is final.
+        let would_mislead = mine.versions.may_meet_old_rules(frame) && !mine.versions.is_proven();
+        let is_answered = self.dialled.is_none() && !mine.may_wrongly_stop(frame) && !would_mislead;
         let (theirs, used) =
             (self.identify(frame, &mine, admission), self.stream.received().len() - bytes.len());
         let (theirs, members) =
@@ -360,6 +364,9 @@ impl Handshake {
         admission: &mut Admission,
     ) -> io::Result<(Hello, Option<Members>)> {
         let version = match mine.versions.agree(frame) {
+            _ if Versions::try_from_slice(frame).is_ok_and(|it| it == Versions::NONE) => {
+                return Err(SURVEYED.into());
+            }
             Err(error) if !Versions::can_read(frame) => return Err(error),
             version => version,
         };
@@ -377,6 +384,12 @@ impl Handshake {
         let is_named = self.stream.peer_certificate().is_some_and(|it| tls::names_node(it, peer, generation));
         if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {
             return Err(io::Error::other(format!("it claims to be {peer}, and has another's certificate")));
+        }
+        if mine.versions.may_meet_old_rules(frame) {
+            admission.note_old_rules(&theirs.from);
+            return Err(io::Error::other(format!(
+                "{peer} runs an earlier release, and is not known to have left the rules of 0.4.0 behind"
+            )));
         }
         theirs.from.version = version.inspect_err(|_| match mine.versions.are_retired_by(frame) {
             true => admission.note_too_old(&theirs.from, self.dialled.is_some()),

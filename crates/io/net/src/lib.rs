@@ -20,6 +20,7 @@ mod priority;
 mod sibling;
 mod socket;
 mod stream;
+mod survey;
 mod versions;
 mod watch;
 
@@ -31,5 +32,6 @@ pub use poller::{Poller, Readiness, Wake};
 pub use priority::{give_way, take_short_turns};
 pub use socket::{listen, network};
 pub use stream::TlsStream;
+pub use survey::find_an_old_venue;
 pub use versions::Versions;
 pub use watch::{Reading, Unreadable, Watch};

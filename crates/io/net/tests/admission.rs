@@ -13,6 +13,7 @@ use tidewater_net::News;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::Command::{Dial, Require, Send};
 use tidewater_types::peer::ToPrimary;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, GatewayId, NodeId, RelayId, ReplicaId, release};
 
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(1));
@@ -246,6 +247,65 @@ fn a_host_that_missed_the_undoing_of_an_upgrade_stops_nobody_and_hears_of_the_re
     restored.net.set_lineage(lineage);
     first_news(&mut [&mut absent, &mut restored], |it| *it == News::Lineage(B, lineage));
     assert_eq!(absent.seen, []);
+}
+
+/// An end of release 0.5.0, which has seen the chain require `rules`.
+fn of_the_last_release(venue: &Venue, node: NodeId, rules: Rules, lineage: Lineage) -> End {
+    release::play(release::Release::Last);
+    let mut end = venue.start(node);
+    end.command(Require(rules));
+    end.net.set_lineage(lineage);
+    release::play(release::Release::This);
+    end
+}
+
+#[test]
+fn the_last_release_gets_a_link_only_once_either_end_knows_that_its_rules_are_in_effect() {
+    for (old_knows, new_knows) in [(Rules::V5, Rules::V4), (Rules::V4, Rules::V5)] {
+        let venue = Venue::new(false);
+        let (mut old, mut new) =
+            (of_the_last_release(&venue, A, old_knows, Lineage::default()), venue.start(B));
+        new.command(Require(new_knows));
+        new.command(Dial(A));
+        while !new.net.is_linked(A) {
+            [&mut old, &mut new].into_iter().for_each(|it| it.turn());
+        }
+    }
+    let venue = Venue::new(false);
+    let later = Lineage { epoch: Epoch(3), begun: true, ..Lineage::default() };
+    let (mut old, mut new) = (of_the_last_release(&venue, A, Rules::V4, later), venue.start(B));
+    old.command(Dial(B));
+    expect_silence(&mut [&mut old, &mut new]);
+    assert_eq!([old.net.take_news(), new.net.take_news()], [vec![], vec![]]);
+
+    old.net.set_lineage(Lineage { is_live: true, ..later });
+    assert!(expulsion(&mut [&mut new, &mut old], |_| {}).contains("stop every node"));
+    assert_eq!(old.net.take_news(), []);
+}
+
+#[test]
+fn a_survey_finds_a_venue_under_old_rules_and_tells_it_nothing() {
+    for (rules, is_live, has_old_data, is_found) in [
+        (Rules::V4, true, false, true),
+        (Rules::V4, false, true, true),
+        (Rules::V4, false, false, false),
+        (Rules::V5, true, true, false),
+    ] {
+        let mut venue = Venue::new(false);
+        for replica in [1, 2, 4, 6] {
+            venue.file.replicas[replica].primary = free_address();
+        }
+        let mut old = of_the_last_release(&venue, A, rules, Lineage { is_live, ..Lineage::default() });
+        old.net.take_news();
+        let file = venue.file.clone();
+        let survey =
+            std::thread::spawn(move || tidewater_net::find_an_old_venue(&file, B, has_old_data).unwrap());
+        while !survey.is_finished() {
+            old.turn();
+        }
+        assert_eq!(survey.join().unwrap().is_some(), is_found, "{rules}, {is_live}, {has_old_data}");
+        assert!(old.seen.is_empty() && old.net.take_news().is_empty());
+    }
 }
 
 /// Turns `ends` until the first has such news.

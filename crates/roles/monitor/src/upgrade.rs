@@ -36,15 +36,18 @@ pub enum Finalized {
 }
 
 impl Upgrade {
-    /// `None` unless a replica answers that has started on today's rules.
+    /// `None` unless a replica answers that has come to rules under which it trades.
     pub(crate) fn of(now: &Sample) -> Option<Self> {
         let highest = |name| {
             let of_replicas = now.metrics(name, &[]).filter(|(node, _)| node.replica().is_some());
             of_replicas.map(|(_, it)| it.value as u16).max()
         };
-        let rules = highest("rules").filter(|&it| it >= Rules::CURRENT.0)?;
+        let newest_rules = newest_rules(now).map(|it| it.1).max()?;
+        // Nodes of earlier releases trade under older ones.
+        let rules =
+            highest("rules").filter(|&it| it >= Rules::CURRENT.0.min(newest_rules.saturating_sub(1)))?;
         let required_rules = highest("rules_required")?.max(rules);
-        Some(Self { rules, required_rules, newest_rules: newest_rules(now).map(|it| it.1).max()? })
+        Some(Self { rules, required_rules, newest_rules })
     }
 
     /// `None` unless one is under way.

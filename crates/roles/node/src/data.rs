@@ -76,8 +76,7 @@ impl Data {
 
     /// Fails if the folder has been through an upgrade to a later release.
     pub(crate) fn check_rules(&self) -> Result<()> {
-        let marked = get_name(&self.path, RULES_PREFIX).with_context(|| self.unreadable())?;
-        release::can_run(marked.and_then(|it| it.parse().ok()).map(Rules).unwrap_or_default())
+        release::can_run(required_rules(&self.path).with_context(|| self.unreadable())?)
             .with_context(|| format!("cannot use {}", self.path.display()))
     }
 
@@ -148,6 +147,21 @@ pub(crate) fn keep_archive(folder: &Path, is_archive: bool) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+fn required_rules(folder: &Path) -> io::Result<Rules> {
+    Ok(get_name(folder, RULES_PREFIX)?.and_then(|it| it.parse().ok()).map_or(Rules::UNPROVEN, Rules))
+}
+
+/// Fails if the venue is running under rules that this release only replays. It changes no file.
+pub(crate) fn check_no_old_venue_runs(cluster: &ClusterFile, node: NodeId) -> Result<()> {
+    let folder = cluster.folder.data(node);
+    if required_rules(&folder).is_ok_and(|it| it >= Rules::CURRENT) {
+        return Ok(());
+    }
+    let has_old_data = contents(&folder).is_ok_and(|it| !it.is_empty());
+    tidewater_net::find_an_old_venue(cluster, node, has_old_data)?
+        .map_or(Ok(()), |why| bail!(Stop::ForGood(why)))
 }
 
 /// What the marks in `folder` say of its data. A folder with no mark is of epoch 0.

@@ -111,6 +111,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
     ensure!(!options.force_start || matches!(node, NodeId::Primary(_)), "only a primary can force a start");
     // Read before any link is set up, so that it is never newer than what they trust.
     let trust = tls::Trust::of_node(&cluster.folder, node)?;
+    data::check_no_old_venue_runs(cluster, node)?;
     raise_open_file_limit()?;
     tidewater_net::take_short_turns();
     let epochs = Epochs::claim(cluster, &nodes)?;

@@ -153,7 +153,7 @@ impl Node {
             is_retired: false,
             has_next: false,
             runs_next: false,
-            required: Rules::CURRENT,
+            required: Rules::UNPROVEN,
             is_unlisted: matches!(id, NodeId::Worker(_, shard) if shard.0 >= shards),
         }
     }
@@ -195,7 +195,7 @@ impl Node {
         // A monotonic clock may start anywhere.
         self.mono_offset_us =
             if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
-        (self.runs_next, self.required) = (self.has_next, Rules::CURRENT);
+        (self.runs_next, self.required) = (self.has_next, Rules::UNPROVEN);
         release::play(self.release());
         release::begin_unfinalized(scenario.upgrade.is_some());
         self.boot += 1;

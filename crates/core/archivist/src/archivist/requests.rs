@@ -89,12 +89,7 @@ impl Archivist {
                 self.events.push(Event::Holds(history.archive().numbers()));
             }
             Request::Flush => history.flush(disk),
-            Request::Conditions(conditions) => {
-                self.conditions = conditions;
-                if let Some(mirror) = &self.repairs.mirror {
-                    mirror.store.share_with_the_last_release(!conditions.is_finalized);
-                }
-            }
+            Request::Conditions(conditions) => self.conditions = conditions,
             Request::Link(peer, true) => {
                 self.links.insert(peer);
                 self.repairs.link_up(peer);

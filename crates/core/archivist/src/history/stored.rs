@@ -35,8 +35,6 @@ pub struct StoredPast {
     pub is_elsewhere: bool,
     /// The number of the newest mark whose span the store has lost. Peers may still name it.
     pub lost_until: u64,
-    /// Whether a span may be replaced by one with more rows. Release 0.4.0 would go on reading the one in its cache.
-    pub may_fill_holes: bool,
     /// Whether fetching more would leave the disk nearly full.
     pub lacks_room: bool,
     /// Whether it is so already, and nothing is fetched.

@@ -10,7 +10,7 @@ use crate::transfer::{Arrival, Downloaded, Transfer};
 
 /// Of each kind in a request, and in all in its answer.
 pub const MOST_NAMES: usize = 64;
-/// Among the names of a request. Release 0.4.0 passes over it.
+/// Among the names of a request.
 const OLDEST_FIRST: &str = "oldest-first";
 /// A server reads at low priority, and takes its readers in turn.
 const PATIENCE_US: Micros = 3_000_000;

@@ -45,8 +45,7 @@ impl Turn {
                 (Err(error), _) => {
                     if let Some(lacked) = self.lacked.take() {
                         // Going back may leave a hole.
-                        let is_mark_lost =
-                            self.may_fill_holes && if_sound(self.manifest(0, self.mark))?.is_none();
+                        let is_mark_lost = if_sound(self.manifest(0, self.mark))?.is_none();
                         outcome.back_to =
                             is_mark_lost.then(|| self.newest_span_left()).transpose()?.flatten();
                         outcome.wanted.extend((!is_mark_lost && outcome.wanted.is_empty()).then_some(lacked));

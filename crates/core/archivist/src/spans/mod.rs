@@ -9,7 +9,7 @@
 //! 4. Nodes take turns to **scrub** an old span with each new one, so that damage is found while it can be mended.
 //!
 //! If the store loses the newest spans, a node goes back to the last that is left. It then misses the later blocks again, and fetches
-//! them. What nobody has is gone, until it turns up in the store. Before `finalize` it waits for the files instead.
+//! them. What nobody has is gone, until it turns up in the store.
 //!
 //! An archive of an earlier release goes the same way from its first block, and a kill loses one span's work at most.
 
@@ -153,7 +153,6 @@ impl Keeper {
             failed_deletes: 0.into(),
             lacked: None.into(),
             again_from,
-            may_fill_holes: history.stored.may_fill_holes,
             lost_until: history.stored.lost_until,
             unfetched: Kind::ALL.map(|kind| history.unfetched(kind, newest.number())),
         };

@@ -49,7 +49,6 @@ pub struct Turn {
     pub lacked: Cell<Option<Piece>>,
     /// See [`Outcome::again_from`].
     pub again_from: Option<u64>,
-    pub may_fill_holes: bool,
     /// The number of the newest mark whose span the store has lost.
     pub lost_until: u64,
     /// What this node has no room to fetch. Its peers will have given that to the store.
@@ -115,7 +114,7 @@ impl Turn {
             });
         let again_from = match (self.again_from, &next) {
             (Some(number), _) => self.make_again(number),
-            (None, &Ok(Some((made, true)))) if self.may_fill_holes => self.turned_up(made),
+            (None, &Ok(Some((made, true)))) => self.turned_up(made),
             (None, _) => Ok(None),
         };
         let again = again_from.map(|it| outcome.again_from = it);

@@ -64,7 +64,7 @@ pub fn root() -> Anchor {
     root.cut.0.iter_mut().for_each(|worker| worker.incarnation = FIRST_RUN);
     root.seal.complete = 0;
     let (id, members) = (AnchorId { term, index: 1 }, [FIRST_RUN; REPLICAS]);
-    Anchor { id, height: Height(10), members, start: Start::Warm, ..root }
+    Anchor { id, height: Height(10), members, start: Start::Warm, rules: Rules::CURRENT, ..root }
 }
 
 /// Asserts the last row, however each history is interleaved, and that a verifier agrees.

@@ -167,9 +167,9 @@ fn anchors_are_few_from_when_four_have_voted_for_a_strike_until_a_sixth_is_named
         b  |   |                               |        |         |            |                 |
         c  |   |                               |        |         |            |                 |
         d  |   |                               | behind | current | -          | -               | -
-        e  |   |                               |        | -       | recovering | run2            |
-        f  |   |                               |        | -       |            |                 | run2 recovering
-        g  |   |                               |        | -       |            |                 |
+        e  |   |                               | behind | -       | recovering | run2            |
+        f  |   |                               | behind | -       |            |                 | run2 recovering
+        g  |   |                               | behind | -       |            |                 |
         => |   | strikes-e strikes-f strikes-g |        | few     | few        | admits-e few    | admits-f
         ",
     );

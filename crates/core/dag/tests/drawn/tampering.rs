@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewater_dag::{Certificates, HistoryReader, Sequencer};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{Anchor, Link, Standing, Start};
+use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{Epoch, Height, Incarnation, ReplicaId};
 
@@ -94,7 +95,14 @@ fn a_promise() {
     refuses(0, "promises", |it| it.own.links[3] = Link::default());
     refuses(0, "promises", |it| forge(it, 3, |vertex| vertex.term.number += 1));
     refuses(0, "promises", |it| forge(it, 3, |vertex| vertex.vote.index += 1));
-    refuses(0, "promises", |it| forge(it, 3, |vertex| vertex.standing = Standing::Recovering));
+    let restart =
+        |it: &mut Stored, replica| forge(it, replica, |vertex| vertex.standing = Standing::Recovering);
+    // One of the four may be a witness, except under rules 4.
+    refuses(0, "promises", |it| [2, 3].into_iter().for_each(|replica| restart(it, replica)));
+    refuses(0, "promises", |it| {
+        anchor(it).rules = Rules::V4;
+        restart(it, 3);
+    });
     refuses(0, "promises", |it| forge(it, 3, |vertex| vertex.incarnation = Incarnation(2)));
 }
 

@@ -54,8 +54,7 @@ impl Heartbeats {
         }
         for (&gateway, greeted) in &mut self.gateways {
             let has_news = !std::mem::replace(greeted, true) || changed;
-            // Release 0.4.0 would close the link.
-            if has_news && rules >= Rules::V5 {
+            if has_news {
                 out.send(NodeId::Gateway(gateway), ToGateway::Required(rules));
                 if serving {
                     out.send(NodeId::Gateway(gateway), ToGateway::DisksFull(height, disks_full));

@@ -311,11 +311,11 @@ fn one_holders_old_keys_do_not_keep_anothers_waiting() {
 }
 
 #[test]
-fn once_no_older_gateway_can_listen_it_hears_which_attempts_were_duplicates() {
+fn a_gateway_hears_which_attempts_were_duplicates() {
     use tidewater_types::attempt::Attempt;
     use tidewater_types::batch::{LaneKind, Routed};
     use tidewater_types::seal::Rules;
-    for (rules, serials) in [(Rules::V4, vec![]), (Rules::V5, vec![8])] {
+    for rules in [Rules::CURRENT, Rules::NEWEST] {
         let mut world = World::with_venue_under(rules, 1, Retention::default());
         world.send(NODE, ToExecutor::Attach(true));
         let entry = Entry { sender: ALICE, key: world.key(), action: Action::DeadMan { at: None } };
@@ -326,7 +326,7 @@ fn once_no_older_gateway_can_listen_it_hears_which_attempts_were_duplicates() {
         world.routed_batch(0, LaneKind::Cancels, attempts.into());
         world.run_ms(10);
         let told = |message| if let ToGateway::Duplicates(them) = message { them } else { Vec::new() };
-        assert_eq!(Vec::from_iter(world.take_inbox().into_iter().flat_map(told).map(|it| it.1)), serials);
+        assert_eq!(Vec::from_iter(world.take_inbox().into_iter().flat_map(told).map(|it| it.1)), [8]);
     }
 }
 
@@ -380,16 +380,17 @@ fn a_gateway_that_comes_from_another_executor_gets_the_details_that_it_missed() 
 }
 
 #[test]
-fn a_gateway_hears_which_rules_are_required_once_no_older_one_can_listen() {
+fn a_gateway_hears_which_rules_are_required() {
     use tidewater_types::seal::Rules;
-    for rules in [Rules::V4, Rules::V5] {
+    for rules in [Rules::CURRENT, Rules::NEWEST] {
         let mut world = World::with_venue_under(rules, 1, Retention::default());
         world.run_ms(10);
         let told = world
             .inbox
             .iter()
+            .rev()
             .find_map(|it| if let ToGateway::Required(it) = it.1 { Some(it) } else { None });
-        assert_eq!(told, (rules == Rules::V5).then_some(rules));
+        assert_eq!(told, Some(rules));
     }
 }
 

@@ -28,7 +28,7 @@ const NODE: NodeId = executor(0);
 const WHOLE: NodeId = NodeId::Follower(FollowerId(0));
 const MINE: AccountId = AccountId(0);
 /// A venue runs under the last release's until its upgrade is final.
-const RULES: [Rules; 2] = [Rules::V4, Rules::NEWEST];
+const RULES: [Rules; 2] = [Rules::CURRENT, Rules::NEWEST];
 const UNAVAILABLE: Answer = Answer::Error(QueryError::Unavailable);
 
 /// A span lasts a second.

@@ -78,7 +78,7 @@ fn a_restart_forgets_no_full_disk_though_its_worker_has_stopped() {
 
 #[test]
 fn nearly_full_disks_take_a_burst_of_idle_cancels_and_then_only_a_trickle() {
-    for rules in [seal::Rules::V4, seal::Rules::V5] {
+    for rules in [seal::Rules::CURRENT, seal::Rules::NEWEST] {
         let mut world = World::with_venue_under(rules, 1, frequent());
         for (disks_full, cancels, capacity) in [
             (false, 90_000, 2_000_000),
@@ -130,8 +130,8 @@ fn room_on_nearly_full_disks_comes_back_when_a_flood_ends() {
 }
 
 /// What a gateway hears as the disks fill, and get room again.
-fn told_of_full_disks(rules: seal::Rules) -> Vec<bool> {
-    let mut world = World::with_venue_under(rules, 1, frequent());
+fn told_of_full_disks() -> Vec<bool> {
+    let mut world = World::with_venue(1, frequent());
     world.take_inbox();
     for disks_full in [true, false] {
         world.next.seal.disks_full = disks_full;
@@ -142,13 +142,6 @@ fn told_of_full_disks(rules: seal::Rules) -> Vec<bool> {
 }
 
 #[test]
-fn gateways_are_told_of_nearly_full_disks_once_all_can_read_that() {
-    assert_eq!([seal::Rules::V4, seal::Rules::V5].map(told_of_full_disks), [vec![], vec![true, false]]);
-}
-
-/// One of release 0.4.0 would close the link.
-#[test]
-#[should_panic(expected = "known issue: they are not told")]
-fn known_issue_before_finalize_gateways_can_tell_nearly_full_disks_from_a_throttle() {
-    assert_eq!(told_of_full_disks(seal::Rules::V4), [true, false], "known issue: they are not told");
+fn gateways_are_told_of_nearly_full_disks() {
+    assert_eq!(told_of_full_disks(), [true, false]);
 }

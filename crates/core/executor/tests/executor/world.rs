@@ -106,7 +106,7 @@ pub struct World {
 impl World {
     /// Starts the executors of the first `replicas`.
     pub fn new(replicas: u8, retention: Retention) -> Self {
-        let mut next = Anchor::genesis(SHARDS);
+        let mut next = Anchor { rules: seal::Rules::CURRENT, ..Anchor::genesis(SHARDS) };
         let chain = vec![Arc::new(next.clone())];
         next.cut.0.iter_mut().for_each(|worker| worker.incarnation = Incarnation(1));
         let mut world = Self {

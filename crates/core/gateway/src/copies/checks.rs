@@ -7,7 +7,6 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
-use tidewater_types::seal::Rules;
 use tidewater_types::{Entry, Micros, Refusal};
 
 use super::{Context, Copies};
@@ -96,11 +95,7 @@ impl Copies {
                 copy.listed = false;
                 let Entry { sender, key, .. } = copy.entry;
                 keys.push((sender, key));
-                if cx.venue.rules >= Rules::V5
-                    && copy.may_run()
-                    && copy.claim != Claim::Won
-                    && !copy.has_lost()
-                {
+                if copy.may_run() && copy.claim != Claim::Won && !copy.has_lost() {
                     attempts.extend(copy.serials().map(|serial| (OrderRef { sender, key }, serial)));
                 }
             }

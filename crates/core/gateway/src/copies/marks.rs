@@ -4,12 +4,10 @@
 //! is of this gateway's claim, unless the executor has just named a duplicate of its key. A look-up may find anyone's claim, so
 //! the copy's attempts are traced along with it. So they are if a notice leaves a choice of copies.
 //!
-//! Release 0.4.0 knows neither message. Until it is shut out, and at an executor that has only just loaded a snapshot, the first
-//! copy that may have run is taken to have.
+//! At an executor that has only just loaded a snapshot, the first copy that may have run is taken to have.
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::peer::{Trace, Traced};
-use tidewater_types::seal::Rules;
 use tidewater_types::{Height, Key, NodeId, SenderId, UnixMillis};
 
 use super::{Copies, Word};
@@ -29,9 +27,7 @@ pub struct Marks {
 /// What the earlier copies of one key were told of one outcome.
 pub struct Round {
     height: Height,
-    is_own_notice: bool,
     is_uncontested: bool,
-    can_trace: bool,
     /// No later copy can be the one that ran.
     is_taken: bool,
     is_waiting: bool,
@@ -88,14 +84,13 @@ impl Round {
             _ if self.is_taken => true,
             _ if self.is_waiting => return None,
             Claim::Open if self.is_uncontested => false,
-            Claim::Open | Claim::Rivalled if self.can_trace => {
+            Claim::Open | Claim::Rivalled => {
                 self.is_waiting = true;
                 return None;
             }
             _ => false,
         };
-        // A later copy can overtake only an earlier one that is in no batch, and only a notice shows that.
-        self.is_taken |= !is_duplicate || !self.can_trace && (copy.may_run() || !self.is_own_notice);
+        self.is_taken |= !is_duplicate;
         Some(is_duplicate)
     }
 }
@@ -109,7 +104,6 @@ impl Copies {
         (sender, key): (SenderId, Key),
         height: Height,
         tickets: &[Ticket],
-        rules: Rules,
     ) -> Round {
         let contested = &self.marks.contested;
         let is_contested = !contested.is_empty() && contested.contains_key(&(from.node, sender, key));
@@ -121,9 +115,7 @@ impl Copies {
         }
         Round {
             height,
-            is_own_notice: from.of_own_copy,
             is_uncontested: from.of_own_copy && !is_contested && candidates < 2,
-            can_trace: rules >= Rules::V5,
             is_taken,
             is_waiting: false,
         }

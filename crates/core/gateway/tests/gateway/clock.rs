@@ -169,16 +169,6 @@ fn only_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock_and_only_so_many() {
     assert_eq!([0, 60_000].map(early_cancels_let_in), [8_192, 256]);
 }
 
-/// Rules 4 would reject it for good.
-#[test]
-#[should_panic(expected = "known issue: it is refused")]
-fn known_issue_before_finalize_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock() {
-    let (mut rig, wall_ms) = after_an_outage_of_6_minutes();
-    let venue_ms = rig.venue_ms();
-    assert!(lets_a_cancel_in(&mut rig, wall_ms, venue_ms, true));
-    assert!(lets_a_cancel_in(&mut rig, wall_ms, wall_ms, true), "known issue: it is refused");
-}
-
 fn lets_a_cancel_in(rig: &mut Rig, wall_ms: u64, created: u64, is_link: bool) -> bool {
     let entry = Entry { key: Key::new(created, 0), ..rig.cancel() };
     rig.now.wall_ms = wall_ms;
@@ -204,8 +194,6 @@ fn after_an_outage_of_6_minutes() -> (Rig, u64) {
 fn early_cancels_let_in(age_ms: u64) -> usize {
     let (mut rig, wall_ms) = after_an_outage_of_6_minutes();
     let is_let_in = |rig: &mut Rig, created, is_link| lets_a_cancel_in(rig, wall_ms, created, is_link);
-    assert!(!is_let_in(&mut rig, wall_ms, true), "rules 4 would reject it for good");
-    rig.hear(executor(0), peer::ToGateway::Required(seal::Rules::V5));
     assert!(!is_let_in(&mut rig, wall_ms, false) && !is_let_in(&mut rig, wall_ms + 1_001, true));
     (age_ms..age_ms + 10_000).take_while(|ago_ms| is_let_in(&mut rig, wall_ms - ago_ms, true)).count()
 }

@@ -8,6 +8,7 @@ use tidewater_types::machine::{Machine, Outbox};
 use tidewater_types::peer::{Decline, Notice, Shed, ToGateway};
 use tidewater_types::*;
 
+use crate::marks::finals;
 use crate::rig::*;
 
 #[test]
@@ -136,7 +137,7 @@ fn copies_of_one_key_share_its_outcome_unless_their_content_differs() {
     rig.submit(2, &Entry { action: Action::DeadMan { at: None }, ..entry.clone() });
     rig.submit(3, &entry);
     rig.notify(&entry, ran(&entry));
-    assert_eq!(rig.verdicts(), [(1, outcome(false)), (2, Verdict::KeyReused), (3, outcome(true))]);
+    assert_eq!(finals(&mut rig), [(2, Verdict::KeyReused), (1, outcome(false)), (3, outcome(true))]);
 }
 
 #[test]
@@ -176,7 +177,7 @@ fn a_retry_that_passes_a_workers_filter_is_still_marked_a_duplicate() {
         let message = block::OrderRef { sender: ALICE, key: entry.key };
         rig.hear(executor(0), ToGateway::Duplicates(vec![(message, serial)]));
         rig.notify(&entry, ran(&entry));
-        assert_eq!(rig.verdicts(), [(id, outcome(is_its_attempt))]);
+        assert_eq!(finals(&mut rig), [(id, outcome(is_its_attempt))]);
     }
 }
 
@@ -189,7 +190,7 @@ fn so_is_one_behind_a_copy_that_the_engine_passed_over() {
     let message = block::OrderRef { sender: ALICE, key: entry.key };
     rig.hear(executor(0), ToGateway::Duplicates(vec![(message, serial)]));
     rig.notify(&entry, ran(&entry));
-    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, outcome(true))]);
+    assert_eq!(finals(&mut rig), [(1, outcome(true)), (2, outcome(true))]);
 }
 
 #[test]
@@ -224,16 +225,6 @@ fn so_is_one_whose_key_was_found_committed_before_it_was_turned_away() {
         rig.notify(&entry, ran(&entry));
         assert_eq!(rig.verdicts(), [(1, Verdict::Ack), (1, outcome(true))]);
     }
-}
-
-/// A fate does not say through which gateway its key came, and an executor of 0.4.0 cannot be asked.
-#[test]
-#[should_panic(expected = "duplicate: false")]
-fn known_issue_before_finalize_a_copy_whose_twins_outcome_overtakes_it_is_marked_a_duplicate() {
-    let mut rig = Rig::new();
-    let (_, sent) = overtaken(&mut rig, ran);
-    rig.decline(&sent, Decline::Duplicate);
-    assert_eq!(rig.verdicts(), [(1, outcome(true))]);
 }
 
 #[test]
@@ -501,5 +492,5 @@ fn a_look_up_for_one_retry_marks_the_next_as_a_duplicate_too() {
     rig.fates.insert((ALICE, entry.key), ran(&entry));
     rig.decline(&first, Decline::Duplicate);
     rig.run_ms(5);
-    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, outcome(true))]);
+    assert_eq!(finals(&mut rig), [(1, outcome(true)), (2, outcome(true))]);
 }

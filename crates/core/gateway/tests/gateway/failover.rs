@@ -122,7 +122,7 @@ fn outcomes_missed_while_changing_executor_are_looked_up() {
             rig.run_ms(1);
         }
         rig.run_ms(10);
-        assert_eq!(rig.verdicts(), [(1, outcome(false))], "{fault:?}");
+        assert_eq!(crate::marks::finals(&mut rig), [(1, outcome(false))], "{fault:?}");
         assert_eq!(rig.metric("height"), rig.height().0 as f64);
     }
 }

@@ -1,20 +1,20 @@
-//! Once rules 5 are required, just the copy that ran lacks the mark `duplicate`.
+//! Just the copy that ran lacks the mark `duplicate`.
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Decline, Notice, ToGateway};
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use crate::rig::*;
 
-fn finalized() -> Rig {
+fn with_named_claims() -> Rig {
     let mut rig = Rig::new();
-    rig.hear(executor(0), ToGateway::Required(Rules::V5));
+    rig.first_attempts = None;
     rig
 }
 
-fn finals(rig: &mut Rig) -> Vec<(u32, Verdict)> {
+/// An outcome that waits for a trace comes a little later, and after an `Ack`.
+pub fn finals(rig: &mut Rig) -> Vec<(u32, Verdict)> {
     rig.run_ms(3);
     rig.verdicts().into_iter().filter(|it| it.1 != Verdict::Ack).collect()
 }
@@ -35,7 +35,7 @@ fn hedged(rig: &mut Rig) -> (Entry, [u32; 2]) {
 
 #[test]
 fn a_notice_of_a_lone_copy_needs_no_trace() {
-    let mut rig = finalized();
+    let mut rig = with_named_claims();
     let entry = rig.submit_cancel(1);
     rig.notify(&entry, ran(&entry));
     assert_eq!(rig.verdicts(), [(1, outcome(false))]);
@@ -43,7 +43,7 @@ fn a_notice_of_a_lone_copy_needs_no_trace() {
 
 #[test]
 fn a_copy_whose_twins_outcome_overtakes_it_is_marked() {
-    let mut rig = finalized();
+    let mut rig = with_named_claims();
     let entry = rig.submit_cancel(1);
     rig.fates.insert((ALICE, entry.key), ran(&entry));
     rig.hear(
@@ -56,7 +56,7 @@ fn a_copy_whose_twins_outcome_overtakes_it_is_marked() {
 #[test]
 fn a_hedged_copy_is_marked_unless_one_of_its_attempts_ran() {
     for has_run in [false, true] {
-        let mut rig = finalized();
+        let mut rig = with_named_claims();
         let (entry, [first, second]) = hedged(&mut rig);
         rig.claims.extend(has_run.then_some(first));
         pass_over(&mut rig, &entry, second);
@@ -68,7 +68,7 @@ fn a_hedged_copy_is_marked_unless_one_of_its_attempts_ran() {
 #[test]
 fn the_next_executor_knows_whether_a_copy_ran_unless_it_has_skipped_its_block() {
     for (has_run, has_skipped) in [(false, false), (true, false), (false, true)] {
-        let mut rig = finalized();
+        let mut rig = with_named_claims();
         let entry = rig.submit_order(1);
         let serial = rig.submission().1.serial;
         rig.claims.extend(has_run.then_some(serial));
@@ -84,7 +84,7 @@ fn the_next_executor_knows_whether_a_copy_ran_unless_it_has_skipped_its_block() 
 #[test]
 fn of_two_copies_at_one_gateway_it_is_the_one_that_ran() {
     for winner in [0, 1] {
-        let mut rig = finalized();
+        let mut rig = with_named_claims();
         let entry = rig.submit_order(0);
         rig.submit(1, &entry);
         rig.claims.insert(rig.submissions[winner as usize].1.serial);
@@ -95,7 +95,7 @@ fn of_two_copies_at_one_gateway_it_is_the_one_that_ran() {
 
 #[test]
 fn a_retry_is_marked_if_a_copy_that_was_given_up_ran() {
-    let mut rig = finalized();
+    let mut rig = with_named_claims();
     let entry = rig.submit_order(1);
     let serial = rig.submission().1.serial;
     rig.run_ms(6_000);
@@ -109,7 +109,7 @@ fn a_retry_is_marked_if_a_copy_that_was_given_up_ran() {
 
 #[test]
 fn a_late_decline_of_a_second_attempt_does_not_end_the_first_at_the_same_worker() {
-    let mut rig = finalized();
+    let mut rig = with_named_claims();
     let entry = rig.submit_order(1);
     let first = rig.submission();
     (0..7).for_each(|replica| _ = rig.faults.insert(worker(replica), Fault::Down));

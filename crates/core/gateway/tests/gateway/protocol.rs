@@ -1,5 +1,5 @@
 //! Holds `docs/protocol.md` to the code: values built from nothing but the page's layouts must decode to
-//! what the page says they are, and its example must be the real bytes. The same goes for release 0.3.0's layouts.
+//! what the page says they are, and its example must be the real bytes. The same goes for release 0.5.0's layouts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
@@ -15,7 +15,7 @@ use tidewater_types::*;
 use crate::rig::{ALICE, CERTIFICATE, public, secret};
 
 const PAGE: &str = include_str!("../../../../../docs/protocol.md");
-const RELEASED: &str = include_str!("../../../../../tests/clients/released/protocol.txt");
+const RELEASED: &str = include_str!("released-protocol.txt");
 
 #[derive(PartialEq)]
 enum Layout {
@@ -207,8 +207,6 @@ fn the_protocol_has_grown_only_as_clients_can_follow() {
     let free = "Request Query AdminQuery PastQuery MarketQuery Which Lines Topic \
                 Reply Verdict Update Answer AdminAnswer PastAnswer MarketAnswer Fate";
     let delimited = "Effect Refusal Detail Record Removal Cause OrderStatus Action Operation Admin Control";
-    // Every client that can skip a variant knows these.
-    let known = [("Admin", "FundInsurance")];
     let today = layouts();
     for (kind, released) in parse(RELEASED) {
         let (Layout::Variants(released), Layout::Variants(variants)) = (&released, &today[&kind]) else {
@@ -217,7 +215,7 @@ fn the_protocol_has_grown_only_as_clients_can_follow() {
         };
         let added = variants.strip_prefix(&released[..]).unwrap_or_else(|| panic!("{kind} has changed"));
         let is_among = |kinds: &str| kinds.split(' ').any(|it| it == kind);
-        for (name, fields) in added.iter().filter(|(name, _)| !known.contains(&(&kind, name))) {
+        for (name, fields) in added {
             let may_be_skipped = is_among(free)
                 || is_among(delimited) && fields.starts_with("delimited<") && fields.ends_with('>')
                 || is_among("Rejection QueryError") && fields.is_empty();
@@ -298,19 +296,6 @@ fn the_example_on_the_page_is_the_real_bytes() {
         ),
     ];
     assert!(PAGE.contains(&example.concat()), "the example should be:\n{}", example.concat());
-}
-
-#[test]
-fn a_query_reaches_no_node_until_all_know_it() {
-    use tidewater_types::{AccountId, client::Request, peer::ToGateway, query::Query, seal::Rules};
-
-    use crate::rig::*;
-    let (mut rig, query) = (Rig::new(), Query::FullWorkingOrders { account: AccountId(0), after: None });
-    for is_known in [false, true] {
-        rig.send(CLIENT, Request::Query { id: 1, asker: ALICE, query: query.clone() });
-        assert_eq!(rig.queried.iter().any(|it| it.1 == query), is_known);
-        rig.hear(executor(0), ToGateway::Required(Rules::V5));
-    }
 }
 
 #[test]

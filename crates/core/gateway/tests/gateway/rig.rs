@@ -113,6 +113,8 @@ pub struct Rig {
     pub fates: BTreeMap<(SenderId, Key), Fate>,
     /// The serials of the attempts that have claimed their keys.
     pub claims: BTreeSet<u32>,
+    /// The first attempt at each key, which has claimed it too. `None` if a test names every claim itself.
+    pub first_attempts: Option<BTreeMap<Key, u32>>,
     /// Executors have run every block after this one.
     pub traced_since: Height,
     /// What only a follower remembers.
@@ -193,6 +195,7 @@ impl Rig {
             grants: Vec::new(),
             fates: BTreeMap::new(),
             claims: BTreeSet::new(),
+            first_attempts: Some(BTreeMap::new()),
             traced_since: Height(0),
             archived: BTreeMap::new(),
             repairing: BTreeSet::new(),
@@ -479,6 +482,9 @@ impl Rig {
     fn serve(&mut self, node: NodeId, message: Message) {
         match message {
             Message::Worker(ToWorker::Submit { copies, watermark, .. }) => {
+                if let Some(firsts) = &mut self.first_attempts {
+                    copies.iter().for_each(|it| _ = firsts.entry(it.entry.key).or_insert(it.serial));
+                }
                 self.submissions.extend(copies.into_iter().map(|copy| (node, copy)));
                 self.watermarks.insert(node, watermark);
             }
@@ -514,8 +520,10 @@ impl Rig {
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
             }
             Message::Executor(ToExecutor::Trace(mut others)) => {
-                let claimed = others.extract_if(.., |it| self.claims.contains(&it.1)).collect();
+                let first = |key| self.first_attempts.as_ref()?.get(&key).copied();
+                let mut claimed = Vec::from_iter(others.extract_if(.., |it| self.claims.contains(&it.1)));
                 others.retain(|(name, _)| self.fate(node, name.sender, name.key) != Fate::Unseen);
+                claimed.extend(others.extract_if(.., |it| first(it.0.key) == Some(it.1)));
                 self.hear(
                     node,
                     ToGateway::Traced(peer::Traced { claimed, others, since: Some(self.traced_since) }),

@@ -87,5 +87,5 @@ pub fn calm() -> (Rig, Traffic) {
 }
 
 pub fn all_ran(rig: &mut Rig) -> bool {
-    rig.verdicts().iter().all(|(_, verdict)| matches!(verdict, Verdict::Outcome { .. }))
+    crate::marks::finals(rig).iter().all(|(_, verdict)| matches!(verdict, Verdict::Outcome { .. }))
 }

@@ -61,8 +61,14 @@ impl Drawing {
     pub fn read(text: &str) -> Self {
         let mut cut = Cut::empty(1);
         cut.0.iter_mut().for_each(|worker| worker.incarnation = RUN);
-        let first =
-            Anchor { id: FIRST, members: [RUN; REPLICAS], start: Start::Warm, cut, ..Anchor::genesis(1) };
+        let first = Anchor {
+            id: FIRST,
+            members: [RUN; REPLICAS],
+            start: Start::Warm,
+            cut,
+            rules: tidewater_types::seal::Rules::CURRENT,
+            ..Anchor::genesis(1)
+        };
         let lines: Vec<&str> = text.trim().lines().collect();
         assert_eq!(lines.len(), REPLICAS, "a drawing has a row for each replica");
         let me =

@@ -332,13 +332,6 @@ fn three_of_the_four_and_a_fourth_finish_a_strike_or_a_return_whoever_has_voted_
     finish_a_strike_or_a_return(Rules::V5);
 }
 
-/// Release 0.4.0 knows no witnesses.
-#[test]
-#[should_panic(expected = "in reach, after the votes of")]
-fn known_issue_three_of_the_four_and_a_fourth_finish_a_strike_or_a_return_before_finalize() {
-    finish_a_strike_or_a_return(Rules::V4);
-}
-
 fn finish_a_strike_or_a_return(rules: Rules) {
     for some in 0..1 << ALL.len() {
         let voters = Vec::from_iter(ALL.iter().copied().filter(|at| some >> at & 1 == 1));

@@ -144,7 +144,7 @@ fn check_outcomes(world: &mut World, old: &Stopped) -> Result<(), Failure> {
 fn play(story: &mut Story, old: &Stopped) -> Result<(), Failure> {
     let world = &mut story.world;
     load(world, old)?;
-    for rules in [Rules::V3, Rules::V3, Rules::V4] {
+    for rules in [Rules::V3, Rules::V4, Rules::V4, Rules::V5] {
         if world.random.random() {
             strike_at(world, rules)?;
         }

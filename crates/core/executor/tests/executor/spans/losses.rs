@@ -10,7 +10,6 @@ use tidewater_store::FakeDisk;
 use tidewater_types::peer::{Message, Repair, ToExecutor};
 use tidewater_types::query::past::{PastAnswer, Span};
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, Height, NodeId};
 
 use super::{NODE, UNAVAILABLE, Venue, WHOLE, fills, in_spans};
@@ -80,27 +79,6 @@ fn what_a_store_has_gone_back_on_is_gone_only_until_it_turns_up() {
     venue.world.start(WHOLE, Role::Follower { upstreams: vec![NODE] }, everything, follower);
     venue.trade(4);
     [0, 6].into_iter().for_each(|replica| venue.assert_same(executor(replica)));
-}
-
-/// Release 0.4.0 would go on reading the spans in its cache. No page is wrong, and they go on once the files are back.
-#[test]
-#[should_panic(expected = "known issue: no more are made")]
-fn known_issue_before_finalize_spans_go_on_past_those_that_a_store_has_lost() {
-    let mut venue = Venue::under(Rules::V4, 4);
-    venue.trade(8);
-    let older = venue.store.files().clone();
-    venue.trade(4);
-    let question = fills(Span { until: Some(venue.world.time()), ..Span::default() });
-    let expected = venue.ask(WHOLE, &question);
-    let newer = std::mem::replace(&mut *venue.store.files(), older);
-    venue.world.kill(WHOLE);
-    venue.trade(8);
-    let stored = venue.world.metric(NODE, "archive_stored_block");
-    assert!([&expected, &UNAVAILABLE].contains(&&venue.ask(NODE, &question)));
-    venue.store.files().extend(newer);
-    venue.trade(4);
-    venue.assert_flat(NODE);
-    assert!(stored > 4_000.0, "known issue: no more are made");
 }
 
 /// As when a store is moved: the new one has made a long span over what it lacked, and so its summary begins earlier.

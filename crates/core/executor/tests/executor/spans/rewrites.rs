@@ -8,26 +8,6 @@ use tidewater_archive::{Extent, Store};
 
 use super::*;
 
-/// Release 0.4.0 never reads a cached manifest again, and would miss the rows of a span that has gained some.
-#[test]
-fn no_span_gains_rows_while_the_last_release_may_read_it() {
-    let mut venue = Venue::under(Rules::V4, 7);
-    venue.trade(8);
-    let older = venue.store.files().clone();
-    venue.trade(4);
-    let (newer, follower) = (std::mem::replace(&mut *venue.store.files(), older), venue.world.kill(WHOLE));
-    venue.trade(8);
-    venue.store.files().extend(newer);
-    let mut before = venue.store.files().clone();
-    before.retain(|(folder, _), _| *folder == SPANS);
-    venue.trade(10);
-    assert!(before.iter().all(|(path, file)| venue.store.files()[path] == *file));
-    let everything = Retention { everything: true, ..frequent() };
-    venue.world.start(WHOLE, Role::Follower { upstreams: vec![NODE] }, everything, follower);
-    venue.trade(4);
-    [0, 6].into_iter().for_each(|replica| venue.assert_same(executor(replica)));
-}
-
 fn limit(mb: u64) -> Retention {
     Retention { discard_beyond_mb: Some(mb), cache_mb: Some(100), ..in_spans() }
 }
