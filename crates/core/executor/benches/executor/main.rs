@@ -1,21 +1,29 @@
 //! Times one executor from batches to notices, with its archive, index and snapshots, but no sockets:
 //! `MIMALLOC_PURGE_DELAY=-1 THREADS=1,3 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
 //!
-//! A workload with bursts is played in real time, and any other as fast as the executor takes it.
+//! A workload with bursts is played in real time, and any other as fast as the executor takes it. It runs under the
+//! newest rules, or those that `RULES` names. `TRAFFIC=FOLDER` keeps each row's commits there for later runs.
+//!
+//! `scripts/time-executor.py` also builds this file, `kept` and `turns` into the last release, beside that release's own
+//! versions of the other modules. So these three use only what both have. It sets `TURNS`.
 
+mod kept;
 mod replica;
 mod rows;
 mod traffic;
+mod turns;
 
 use std::hint::black_box;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use kept::Row;
 use nix::time::{ClockId, clock_gettime};
 use replica::Replica;
-use tidewater_engine::Crew;
+use tidewater_types::seal::Rules;
 use traffic::{BEAT_US, Commit};
+use turns::Turns;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,15 +41,21 @@ fn main() {
         chosen = rows::ROWS.map(|row| row.0.to_owned()).into();
     }
     let threads = std::env::var("THREADS").unwrap_or_else(|_| "1,2,3".into());
+    let rules =
+        std::env::var("RULES").map_or(Rules::NEWEST, |it| Rules(it.parse().expect("RULES is a number")));
+    let (kept, takes_turns) = (std::env::var_os("TRAFFIC"), std::env::var_os("TURNS").is_some());
     for word in chosen {
-        let workload = rows::load(&word);
-        let is_paced = workload.bursts().next().is_some();
-        let (setup, commits) = traffic::commits(workload);
+        let row = Row::load(&word, kept.as_deref().map(Path::new), rules);
         for count in threads.split(',').map(|it| it.parse().expect("THREADS lists numbers")) {
             let run = || {
-                let crew = tidewater_threads::start(count).expect("threads can be started");
-                println!("{word}, on up to {count} threads");
-                measure((&setup, &commits), is_paced, &crew);
+                let crew = replica::start_threads(count).expect("threads can be started");
+                let folder = tempfile::tempdir().expect("there is a folder for temporary files");
+                let open = || Replica::open(folder.path(), &crew);
+                println!("{word}, under rules {rules}, on up to {count} threads");
+                let replica = measure(&row, open, Turns::new(takes_turns));
+                if !takes_turns {
+                    restart(replica, open, row.setup.iter().chain(&row.measured));
+                }
             };
             let engine = thread::Builder::new().name(format!("engine-{count}"));
             thread::scope(|scope| drop(engine.spawn_scoped(scope, run).expect("a thread can be started")));
@@ -58,6 +72,8 @@ fn cpu(clock: ClockId) -> Duration {
 struct Part {
     entries: usize,
     cpu: Duration,
+    /// With its waits for other threads.
+    wall: Duration,
     longest: Duration,
     /// Of each commit that ends in a seal.
     seals: Vec<Duration>,
@@ -68,7 +84,12 @@ struct Part {
 impl Part {
     fn print(mut self, name: &str, is_paced: bool) {
         let Some(each_ns) = self.cpu.as_nanos().checked_div(self.entries as u128) else { return };
-        print!("  {name}: {} entries, {each_ns} ns each, longest commit {:.1?}", self.entries, self.longest);
+        let (wall_ns, longest_ms) =
+            (self.wall.as_nanos() / self.entries as u128, self.longest.as_secs_f64() * 1e3);
+        print!(
+            "  {name}: {} entries, {each_ns} ns each, {wall_ns} with waits, longest commit {longest_ms:.1}ms",
+            self.entries
+        );
         self.seals.sort_unstable();
         self.seals.get(self.seals.len() / 2).inspect(|median| print!(", median with a seal {median:.1?}"));
         self.delays.sort_unstable();
@@ -91,39 +112,37 @@ fn helpers_cpu() -> Duration {
     helpers.flat_map(|task| task.schedstat()).map(|it| Duration::from_nanos(it.sum_exec_runtime)).sum()
 }
 
-fn measure((setup, commits): (&[Commit], &[Commit]), is_paced: bool, crew: &Crew) {
+fn measure(Row { is_paced, setup, measured }: &Row, open: impl Fn() -> Replica, turns: Turns) -> Replica {
     drop(black_box((0..TOUCHED_MB).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
-    let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-    let mut replica = Replica::open(folder.path(), crew);
+    let (mut replica, is_paced) = (open(), *is_paced);
     setup.iter().for_each(|commit| replica.run(commit, 0));
     assert_eq!(replica.rejections, 0, "the set-up failed");
     replica.outcomes = 0;
 
-    let (began, began_cpu) = (Instant::now(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID));
-    let helped = helpers_cpu();
-    let [burst, rest] = play(&mut replica, commits, is_paced);
-    let (took, all_cpu) = (began.elapsed(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - began_cpu);
+    let (began_cpu, helped) = (cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID), helpers_cpu());
+    let ([burst, rest], took) = play(&mut replica, measured, is_paced, turns);
+    let all_cpu = cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - began_cpu;
     let entries = burst.entries + rest.entries;
     burst.print("its thread, in bursts", is_paced);
     rest.print("its thread", is_paced);
     println!(
-        "  helpers: {} ns each; all threads, with the disk's: {}; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; state {}",
+        "  helpers: {} ns each; all threads, with the disk's: {}; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; last block {}",
         (helpers_cpu() - helped).as_nanos() / entries as u128,
         all_cpu.as_nanos() / entries as u128,
         entries as f64 / took.as_secs_f64(),
         100.0 * replica.outcomes as f64 / entries as f64,
         100.0 * replica.rejections as f64 / replica.outcomes as f64,
-        &replica.machine.executor.header().state.to_string()[..8],
+        &replica.machine.executor.header().digest().to_string()[..16],
     );
-    restart(replica, (folder.path(), crew), setup.iter().chain(commits));
+    replica
 }
 
 /// Opens the folder again, and runs the commits after its newest snapshot.
-fn restart<'a>(replica: Replica, (folder, crew): (&Path, &Crew), commits: impl Iterator<Item = &'a Commit>) {
+fn restart<'a>(replica: Replica, open: impl Fn() -> Replica, commits: impl Iterator<Item = &'a Commit>) {
     let last = replica.machine.executor.header();
     drop(replica);
     let began = Instant::now();
-    let mut replica = Replica::open(folder, crew);
+    let mut replica = open();
     let (loaded, stored) = (began.elapsed(), replica.machine.executor.header().height);
     let mut entries = 0;
     for commit in commits.skip_while(|commit| commit.anchor.height < stored) {
@@ -141,11 +160,17 @@ fn restart<'a>(replica: Replica, (folder, crew): (&Path, &Crew), commits: impl I
     );
 }
 
-/// Returns the commits of bursts, and the rest.
+/// Returns the commits of bursts and the rest, and how long all took, without the other build's turns.
 #[inline(never)]
-fn play(replica: &mut Replica, commits: &[Commit], is_paced: bool) -> [Part; 2] {
-    let (mut parts, began) = (<[Part; 2]>::default(), Instant::now());
+fn play(
+    replica: &mut Replica,
+    commits: &[Commit],
+    is_paced: bool,
+    mut turns: Turns,
+) -> ([Part; 2], Duration) {
+    let (mut parts, mut began) = (<[Part; 2]>::default(), Instant::now());
     for (commit, beat) in commits.iter().zip(0..) {
+        began += turns.before(commit.entries);
         let due = began + Duration::from_micros(beat * BEAT_US);
         if is_paced {
             thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -154,14 +179,17 @@ fn play(replica: &mut Replica, commits: &[Commit], is_paced: bool) -> [Part; 2] 
         let (start_cpu, height) =
             (cpu(ClockId::CLOCK_THREAD_CPUTIME_ID), replica.machine.executor.header().height);
         let late_beats = due.elapsed().as_micros() as u64 / BEAT_US;
+        let start = Instant::now();
         replica.run(commit, if is_paced { late_beats } else { BACKLOG });
+        let wall = start.elapsed();
         let (part, took) =
             (&mut parts[usize::from(!is_burst)], cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_cpu);
         part.entries += commit.entries;
         part.cpu += took;
-        part.longest = part.longest.max(took);
+        part.wall += wall;
+        part.longest = part.longest.max(wall);
         part.seals.extend((commit.anchor.height > height).then_some(took));
         part.delays.push((due.elapsed(), commit.entries));
     }
-    parts
+    (parts, began.elapsed())
 }

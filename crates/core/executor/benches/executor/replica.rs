@@ -8,6 +8,7 @@ use std::time::Instant;
 use tidewater_engine::Crew;
 use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::RealDisk;
+pub use tidewater_threads::start as start_threads;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{Message, ToExecutor, ToGateway};
 use tidewater_types::venue::Layout;

@@ -1,0 +1,134 @@
+#!/usr/bin/env python3
+"""Times this checkout's executor against the last release's own, on the same commits.
+
+The two take turns every 100,000 entries, so a noisy host slows both alike. Under the release's rules they must end with
+the same block, or this exits with 1. A row is as for the executor's benchmark, such as `sustained` or `peak-hour:20`.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+RELEASE, RELEASES_RULES = "ea6f509f", 5  # 0.5.0
+BENCHMARK = Path("crates/core/executor/benches/executor")
+BUILT = ROOT / "target/time-executor"
+
+
+@dataclass
+class Figures:
+    """In ns for each entry. Where a row has bursts, the first two are of those alone."""
+
+    wall: int
+    cpu: int
+    all_threads: int
+    longest_ms: float
+    last_block: str
+
+    @staticmethod
+    def parse(report: str) -> "Figures":
+        pattern = r"(\d+) ns each, (\d+) with waits, longest commit ([\d.]+)ms.*disk's: (\d+);.*last block (\w+)"
+        found = re.search(pattern, report, re.DOTALL)
+        if not found:
+            sys.exit(f"the benchmark gave no figures:\n{report}")
+        longest_ms = max(map(float, re.findall(r"longest commit ([\d.]+)ms", report)))
+        return Figures(int(found[2]), int(found[1]), int(found[4]), longest_ms, found[5])
+
+
+def build(checkout: Path, profile: str, target: Path) -> None:
+    command = ["cargo", "bench", "--no-run", "--locked", "-p", "tidewater-executor", "--bench", "executor"]
+    command += ["--profile", profile, "--message-format", "json-render-diagnostics"]
+    lines = subprocess.run(command, cwd=checkout, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    shutil.copy(next(path for line in lines if (path := json.loads(line).get("executable"))), target)
+
+
+def build_both(profile: str) -> None:
+    """The release gets this checkout's way of timing, and keeps all of its own code and its own profile."""
+    source = BUILT / RELEASE
+    if not source.exists():
+        BUILT.mkdir(parents=True, exist_ok=True)
+        unpacked = Path(tempfile.mkdtemp(dir=BUILT))
+        archive = subprocess.run(["git", "archive", RELEASE], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
+        subprocess.run(["tar", "-x", "-C", unpacked], input=archive, check=True)
+        with (unpacked / BENCHMARK / "replica.rs").open("a") as replica:
+            replica.write("pub use tidewater_threads::start as start_threads;\n")
+        unpacked.rename(source)
+    for name in ("main.rs", "kept.rs", "turns.rs"):
+        ours, its = ROOT / BENCHMARK / name, source / BENCHMARK / name
+        if not its.exists() or its.read_bytes() != ours.read_bytes():
+            shutil.copyfile(ours, its)
+    build(source, "release", BUILT / "release")
+    build(ROOT, profile, BUILT / "checkout")
+
+
+def take_turns(row: str, rules: int, threads: int, traffic: str) -> list[Figures]:
+    """The release's figures, and then the checkout's."""
+
+    def until_waiting(child: "subprocess.Popen[str]") -> tuple[str, bool]:
+        assert child.stdout
+        said = ""
+        while (line := child.stdout.readline()) not in ("", "waiting\n"):
+            said += line
+        return said, line != ""
+
+    children: list[subprocess.Popen[str]] = []
+    # The checkout starts first, since it makes the commits.
+    for name, its_rules in (("checkout", rules), ("release", RELEASES_RULES)):
+        settings = {"RULES": str(its_rules), "THREADS": str(threads), "TRAFFIC": traffic, "TURNS": "1"}
+        environment = os.environ | settings | {"MIMALLOC_PURGE_DELAY": "-1"}
+        child = subprocess.Popen(
+            [BUILT / name, row], env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        children.insert(0, child)
+        if not until_waiting(child)[1]:
+            sys.exit(f"the {name}'s benchmark could not set {row} up")
+    reports, is_running = ["", ""], [True, True]
+    while any(is_running):
+        for place, child in enumerate(children):
+            if is_running[place]:
+                assert child.stdin
+                print(file=child.stdin, flush=True)
+                said, is_running[place] = until_waiting(child)
+                reports[place] += said
+    for child in children:
+        child.wait()
+    return [Figures.parse(report) for report in reports]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("rows", nargs="*", help="with none, it only builds")
+    parser.add_argument("--profile", default="release", help="the checkout's; `quick` builds sooner")
+    parser.add_argument("--no-build", action="store_true", help="use what the last run built")
+    parser.add_argument("--rules", type=int, default=RELEASES_RULES, help="the checkout's")
+    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--runs", type=int, default=3)
+    options = parser.parse_args()
+    if not options.no_build:
+        build_both(options.profile)
+    differs = False
+    for row in options.rows:
+        with tempfile.TemporaryDirectory() as traffic:
+            for _ in range(options.runs):
+                old, new = take_turns(row, options.rules, options.threads, traffic)
+                print(
+                    f"{row}: {new.wall / old.wall:.2f} of the release's time. Its thread {old.wall} -> {new.wall} ns "
+                    f"({old.cpu} -> {new.cpu} of CPU), all threads {old.all_threads} -> {new.all_threads}, "
+                    f"longest commit {old.longest_ms} -> {new.longest_ms} ms",
+                    flush=True,
+                )
+                if options.rules == RELEASES_RULES and old.last_block != new.last_block:
+                    print(f"{row}: THE LAST BLOCKS DIFFER: {old.last_block} and {new.last_block}")
+                    differs = True
+    return int(differs)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
