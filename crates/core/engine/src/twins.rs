@@ -4,12 +4,15 @@
 //! has large sweeps, overdue timers, refusals, takes that are cut or wait, and rows that are dropped. `TWIN_SEEDS=100000` runs more,
 //! from `FIRST_SEED` on.
 
+mod copy;
+mod differential;
 mod lean;
 mod rough;
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use tidewater_rules_v5_small as released;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::detail::Detail;
 use tidewater_types::query::{Answer, Query};

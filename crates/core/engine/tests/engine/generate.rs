@@ -138,7 +138,6 @@ impl Traffic {
     }
 
     /// Now and then: a tiny capacity, and copies of a recent order with one from the other side that meets them all.
-    #[allow(dead_code, reason = "the unit tests do not call it")]
     pub fn overload(&mut self) -> Vec<Routed> {
         let recent = self.made.iter().rev().find_map(|entry| Some((entry.sender, *entry.action.order()?)));
         let Some((maker, order)) = recent.filter(|_| self.one_in(6)) else { return Vec::new() };
