@@ -141,6 +141,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | The engine's data layout | [engine-layout](engine-layout.md) |
 | One engine thread or several | [engine-threads](engine-threads.md) |
 | Making a cancel cheaper | [cheaper-cancels](cheaper-cancels.md), [leaner-cancels](leaner-cancels.md) |
+| A build for experiments, and timing against the release | [quick-builds](quick-builds.md) |
 | Measuring the engine by instructions | [counting-instructions](counting-instructions.md) |
 | Tuning the executor | [real-traffic](real-traffic.md), [executor-costs](executor-costs.md) |
 | Keeping the seal short | [short-seals](short-seals.md) |
@@ -162,6 +163,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | decision | entry |
 |---|---|
 | The simulator's design, and what it found | [simulator](simulator.md) |
+| Judging the engine by the released one | [differential-test](differential-test.md) |
 | Running the tests in minutes | [quick-tests](quick-tests.md) |
 | Checking promises from outside, at full load | [checker](checker.md) |
 | Generating load without distorting it | [load-generator](load-generator.md) |
