@@ -4,7 +4,6 @@
 //! has large sweeps, overdue timers, refusals, takes that are cut or wait, and rows that are dropped. `TWIN_SEEDS=100000` runs more,
 //! from `FIRST_SEED` on.
 
-mod copy;
 mod differential;
 mod lean;
 mod rough;
