@@ -8,6 +8,7 @@ mod chains;
 mod cli;
 mod customers;
 mod discarded;
+mod disconnect;
 mod failover;
 mod figures;
 mod generated;

@@ -51,3 +51,4 @@
 | Another client was told that a chain's cancel had run while an order rested | [half-done-cancel-had-run](half-done-cancel-had-run.md) |
 | The trading page placed an order when Enter was pressed to log in | [enter-placed-an-order](enter-placed-an-order.md) |
 | Orders outlived a cancel-all, with keys from the repository's own recipe | [recipes-keys-did-not-rise](recipes-keys-did-not-rise.md) |
+| A living client kept a dead one's orders on the book | [living-client-kept-a-dead-ones-orders](living-client-kept-a-dead-ones-orders.md) |

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::backoff::Backoff;
 use crate::chains::Chains;
 use crate::disconnect::Switch;
+use crate::finalized::Finalized;
 use crate::keeper::Keeper;
 use crate::link::{Link, lock};
 use crate::{Error, Options, Sender};
@@ -31,7 +32,10 @@ pub(crate) struct Shared {
     pub windows: [Arc<Semaphore>; Class::ALL.len() + 1],
     pub queries: Semaphore,
     pub chains: Mutex<Chains>,
-    /// The venue has one switch for each sender, however often it logs in.
+    /// Names this client's dead-man switches. It is never 0.
+    pub number: u32,
+    pub finalized: Finalized,
+    /// A client has one switch for each sender, however often that logs in.
     switches: Mutex<HashMap<SenderId, Weak<Switch>>>,
     keeper: AbortHandle,
 }
@@ -63,6 +67,8 @@ impl Client {
         let shared = Arc::new(Shared {
             windows,
             chains: Mutex::default(),
+            number: rand::random_range(1..=u32::MAX),
+            finalized: Finalized::default(),
             switches: Mutex::default(),
             queries: Semaphore::new(QUERIES_IN_FLIGHT),
             keeper,

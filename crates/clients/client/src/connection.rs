@@ -16,6 +16,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::Endpoint;
 use crate::wire::{Reader, Writer};
 
 /// Updates held for a subscriber that is not reading. Past that, it resumes from its cursor.
@@ -27,6 +28,7 @@ pub type Response = (Reply, Vec<Detail>);
 
 pub struct Connection {
     pub gateway: GatewayId,
+    pub endpoint: Endpoint,
     /// What senders sign to log in here.
     login_message: Vec<u8>,
     opened: Instant,
@@ -121,12 +123,13 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(gateway: GatewayId, login_message: Vec<u8>) -> Arc<Self> {
+    pub fn new(gateway: GatewayId, endpoint: Endpoint, login_message: Vec<u8>) -> Arc<Self> {
         // It goes out with the first request.
         let mut state = State::default();
         append_frame(&mut state.frames, &Request::Explain);
         Arc::new(Self {
             gateway,
+            endpoint,
             login_message,
             opened: Instant::now(),
             state: Mutex::new(state),

@@ -2,24 +2,35 @@
 //!
 //! The switch is replicated, so it fires whatever has died. It stops only orders whose keys are older than its time, and
 //! fires once. Hence an order that may rest is sent only under a key that the venue's confirmed switch covers.
+//!
+//! Each client has a switch of its own, so that a living one cannot keep a dead one's orders on the book. Until `finalize`
+//! there is only the sender's plain switch. A client that has armed that renews both until its own is confirmed, and then
+//! disarms the plain one.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::{Action, Class, Effect, Entry, Key, Outcome, Refusal, TimeInForce, UnixMillis};
+use futures_util::{FutureExt, StreamExt};
+use tidewater_types::orders::{AWAITS_FINALIZE, ClientSwitch, MAX_CLIENT_SWITCHES};
+use tidewater_types::{
+    Action, Class, Effect, Entry, Key, Outcome, Refusal, Rejection, TimeInForce, UnixMillis,
+};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time;
 
 use crate::backoff::Backoff;
-use crate::fate::{Tracker, may_pass};
+use crate::fate::{Explained, Tracker, may_pass};
 use crate::{Failure, Sender};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
 const MOST_TIMEOUT: Duration = Duration::from_secs(86_400);
 const RENEWALS_PER_TIMEOUT: u32 = 4;
+/// The number of the plain switch.
+const PLAIN: u32 = 0;
 
 /// Keys from before this time may be sent. With no switch, all may. An error is the last renewal's, which no retry cures.
 type Covers = Arc<watch::Sender<Result<UnixMillis, Refusal>>>;
@@ -27,13 +38,60 @@ type Covers = Arc<watch::Sender<Result<UnixMillis, Refusal>>>;
 /// What the clones and logins of a sender share.
 pub(crate) struct Switch {
     covers: Covers,
+    armed: Arc<Armed>,
     /// At most one, which ends when this is dropped.
     renewer: Mutex<JoinSet<()>>,
 }
 
+/// The switches that this client may have armed.
+#[derive(Default)]
+struct Armed {
+    plain: AtomicBool,
+    own: AtomicBool,
+}
+
+/// A message that a renewal is made of.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    ArmPlain,
+    ArmOwn,
+    DisarmPlain,
+}
+
 impl Default for Switch {
     fn default() -> Self {
-        Self { covers: Arc::new(watch::Sender::new(Ok(UnixMillis::MAX))), renewer: Mutex::default() }
+        Self {
+            covers: Arc::new(watch::Sender::new(Ok(UnixMillis::MAX))),
+            armed: Arc::default(),
+            renewer: Mutex::default(),
+        }
+    }
+}
+
+impl Armed {
+    /// Notes what they arm. `has_own` once the venue has confirmed this client's switch.
+    fn next_steps(&self, is_finalized: bool, has_own: bool) -> &'static [Step] {
+        if is_finalized { &self.own } else { &self.plain }.store(true, Relaxed);
+        match (is_finalized, self.plain.load(Relaxed), has_own) {
+            (false, ..) => &[Step::ArmPlain],
+            (true, false, _) => &[Step::ArmOwn],
+            (true, true, false) => &[Step::ArmPlain, Step::ArmOwn],
+            (true, true, true) => &[Step::DisarmPlain, Step::ArmOwn],
+        }
+    }
+}
+
+/// A gateway may hear of `finalize` a moment after another, so that refusal passes.
+fn lasting_refusal(fate: Result<Explained, Failure>) -> Option<Refusal> {
+    match fate {
+        Ok((Outcome { effect: Effect::Rejected(Rejection::OutOfRange), .. }, _)) => {
+            Some(Refusal::Invalid(format!(
+                "{MAX_CLIENT_SWITCHES} other clients of this key have a dead-man switch. Disarm them, or wait until they fire"
+            )))
+        }
+        Err(Failure::Refused(Refusal::Invalid(why))) if why == AWAITS_FINALIZE => None,
+        Err(Failure::Refused(refusal)) if !may_pass(&refusal) => Some(refusal),
+        _ => None,
     }
 }
 
@@ -49,8 +107,8 @@ impl Sender {
     /// Has the venue cancel this sender's orders once it has not heard from this client for `timeout`: because the
     /// program, its network or all of its gateways have failed, or the last clone or login of this sender was dropped.
     ///
-    /// It uses the sender's dead-man switch, so set that nowhere else. While the switch is not known to be set, an order that
-    /// may rest waits, and is refused after the client's patience. If this fails as unavailable, it is in force all the same.
+    /// That ends all of the sender's orders, even while another client of its key lives. While the switch is not known to be set,
+    /// an order that may rest waits, and is refused after the client's patience. If this fails as unavailable, it is in force all the same.
     pub async fn cancel_on_disconnect(&self, timeout: Duration) -> Result<(), Refusal> {
         if !(LEAST_TIMEOUT..=MOST_TIMEOUT).contains(&timeout) {
             return Err(Refusal::Invalid("the timeout must be from 100 ms to a day".into()));
@@ -58,7 +116,11 @@ impl Sender {
         let mut renewer = self.switch.renewer.lock().await;
         renewer.shutdown().await;
         _ = self.switch.covers.send_replace(Ok(0));
-        renewer.spawn(self.without_switch().renew(timeout, self.switch.covers.clone()));
+        renewer.spawn(self.without_switch().renew(
+            timeout,
+            self.switch.covers.clone(),
+            self.switch.armed.clone(),
+        ));
         drop(renewer);
         self.covered_key(None).await.map(drop)
     }
@@ -70,45 +132,81 @@ impl Sender {
         refused.clone().expect_err("it waited for one")
     }
 
-    /// Undoes [`Self::cancel_on_disconnect`], by disarming the switch.
+    /// Undoes [`Self::cancel_on_disconnect`], by disarming this client's switch.
     pub async fn keep_on_disconnect(&self) -> Result<Outcome, Failure> {
         let mut renewer = self.switch.renewer.lock().await;
         renewer.shutdown().await;
         _ = self.switch.covers.send_replace(Ok(UnixMillis::MAX));
-        self.execute(Action::DeadMan { at: None }).await
+        let Armed { plain, own } = &*self.switch.armed;
+        if !own.load(Relaxed) {
+            return self.execute(Action::DeadMan { at: None }).await;
+        }
+        let disarm = |client| self.execute(ClientSwitch { client, at: None }.into());
+        if !plain.load(Relaxed) {
+            return disarm(self.client().shared.number).await;
+        }
+        let (plain, own) = tokio::join!(disarm(PLAIN), disarm(self.client().shared.number));
+        plain.and(own)
     }
 
     /// Each renewal leaves on time, whatever became of the others: the venue keeps the one with the greatest key. One is
     /// dropped once the time that it would set has passed. If the last in flight comes to nothing, the next does not wait its turn.
-    async fn renew(self, timeout: Duration, covers: Covers) {
+    async fn renew(self, timeout: Duration, covers: Covers, armed: Arc<Armed>) {
+        if !armed.plain.load(Relaxed) {
+            self.ask_if_finalized().await;
+        }
         let (mut in_flight, mut decided, mut backoff) = (FuturesUnordered::new(), 0, Backoff::new());
-        let mut due = time::Instant::now();
+        let (mut due, mut has_own) = (time::Instant::now(), false);
+        let mut finalize = pin!(self.await_finalize().fuse());
         for number in 1_u64.. {
             tokio::select! {
                 biased;
-                Some((renewal, at, fate)) = in_flight.next() => {
+                Some((renewal, step, at, fate)) = in_flight.next() => {
                     let word = match fate {
-                        Ok(Ok((Outcome { effect: Effect::Done, .. }, _))) => Ok(at),
-                        Ok(Err(Failure::Refused(refusal))) if !may_pass(&refusal) => Err(refusal),
-                        _ => {
-                            if renewal > decided && in_flight.is_empty() {
-                                due = due.min(time::Instant::now() + backoff.next_wait());
-                            }
-                            continue;
-                        }
+                        Ok(Ok((Outcome { effect: Effect::Done, .. }, _))) => Some(Ok(at)),
+                        // Another client has set it since.
+                        Ok(Ok((Outcome { effect: Effect::Rejected(Rejection::Superseded), .. }, _)))
+                            if step == Step::DisarmPlain => Some(Ok(at)),
+                        Ok(fate) => lasting_refusal(fate).map(Err),
+                        Err(_) => None,
                     };
-                    if renewal > decided {
-                        (decided, backoff) = (renewal, Backoff::new());
-                        _ = covers.send_replace(word);
+                    let is_moving = armed.plain.load(Relaxed) && !has_own;
+                    match (step, word) {
+                        (Step::DisarmPlain, Some(Ok(_))) => armed.plain.store(false, Relaxed),
+                        // The other step of its renewal decides.
+                        (Step::DisarmPlain, Some(_)) => {}
+                        (Step::ArmOwn, Some(Err(_))) if is_moving => {}
+                        (_, Some(word)) => {
+                            if step == Step::ArmOwn && word.is_ok() {
+                                (has_own, due) = (true, if is_moving { time::Instant::now() } else { due });
+                            }
+                            if renewal > decided {
+                                (decided, backoff) = (renewal, Backoff::new());
+                                _ = covers.send_replace(word);
+                            }
+                        }
+                        (_, None) if step == Step::DisarmPlain || in_flight.is_empty() && renewal > decided => {
+                            due = due.min(time::Instant::now() + backoff.next_wait());
+                        }
+                        (_, None) => {}
                     }
                 }
+                () = &mut finalize => due = time::Instant::now(),
                 () = time::sleep_until(due) => {
                     due = time::Instant::now() + timeout / RENEWALS_PER_TIMEOUT;
-                    // Keys may run a little ahead of the venue's clock.
-                    let key = self.client().fresh_key();
-                    let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;
-                    for tracker in self.send_renewal(key, at, !in_flight.is_empty()) {
-                        in_flight.push(async move { (number, at, time::timeout(timeout, tracker.settle()).await) });
+                    let is_late = !in_flight.is_empty();
+                    for &step in armed.next_steps(self.is_finalized(), has_own) {
+                        // Keys may run a little ahead of the venue's clock.
+                        let key = self.client().fresh_key();
+                        let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;
+                        let action = match step {
+                            Step::ArmPlain => Action::DeadMan { at: Some(at) },
+                            Step::ArmOwn => ClientSwitch { client: self.client().shared.number, at: Some(at) }.into(),
+                            Step::DisarmPlain => ClientSwitch { client: PLAIN, at: None }.into(),
+                        };
+                        for tracker in self.send_renewal(key, action, is_late) {
+                            in_flight.push(async move { (number, step, at, time::timeout(timeout, tracker.settle()).await) });
+                        }
                     }
                 }
             }
@@ -116,11 +214,11 @@ impl Sender {
     }
 
     /// While an earlier one `is_late`, it goes to both gateways: the first may take longer to admit a fault than the switch has.
-    fn send_renewal(&self, key: Key, at: UnixMillis, is_late: bool) -> Vec<Tracker> {
+    fn send_renewal(&self, key: Key, action: Action, is_late: bool) -> Vec<Tracker> {
         let link = &self.client().link;
         let current = link.current(Some(self.id()));
         let other = current.as_ref().filter(|_| is_late).and_then(|it| link.seek_other_than(it));
-        let entry = Entry { sender: self.id(), key, action: Action::DeadMan { at: Some(at) } };
+        let entry = Entry { sender: self.id(), key, action };
         let ways = [current].into_iter().chain(other.filter(|it| it.has(self.id())).map(Some));
         ways.map(|way| Tracker::new(self.clone(), entry.clone(), false, None).start_at(way)).collect()
     }

@@ -14,6 +14,7 @@ mod connection;
 mod disconnect;
 mod error;
 mod fate;
+mod finalized;
 mod keeper;
 mod link;
 mod market;

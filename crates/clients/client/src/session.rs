@@ -24,29 +24,12 @@ pub async fn run(
     gateway: &Endpoint,
     ready: impl FnOnce(Arc<Connection>),
 ) -> io::Result<Infallible> {
-    let began = Instant::now();
-    let greeting = async {
-        let (mut reader, writer, certificate) = wire::dial(gateway, link.options.tls.clone()).await?;
-        io::Result::Ok((reader.next().await?, reader, writer, certificate))
-    };
-    let (hello, reader, writer, certificate) =
-        timeout_while_running(link.options.silence, greeting).await??;
-    let connection = match hello {
-        Reply::Hello { version: PROTOCOL_VERSION, gateway, challenge, time, height } => {
-            if link.has_one_address
-                && link.route.borrow().first.as_ref().is_some_and(|it| it.gateway == gateway)
-            {
-                return Err(io::Error::other("it led to the same gateway again"));
-            }
-            lock(&link.clock).observe(height, time, began.elapsed());
-            Connection::new(gateway, login_message(&challenge, certificate))
-        }
-        Reply::Hello { version, .. } => {
-            return Err(io::Error::other(format!("it speaks version {version}, not {PROTOCOL_VERSION}")));
-        }
-        Reply::Goodbye { reason } => return Err(io::Error::other(reason)),
-        _ => return Err(io::Error::other("it did not begin with a hello")),
-    };
+    let (connection, reader, writer) = greet(link, gateway).await?;
+    if link.has_one_address
+        && link.route.borrow().first.as_ref().is_some_and(|it| it.gateway == connection.gateway)
+    {
+        return Err(io::Error::other("it led to the same gateway again"));
+    }
     let giving_up = async {
         loop {
             connection.unavailable.notified().await;
@@ -63,6 +46,31 @@ pub async fn run(
     };
     connection.close();
     ended
+}
+
+pub async fn greet(
+    link: &Link,
+    endpoint: &Endpoint,
+) -> io::Result<(Arc<Connection>, wire::Reader, wire::Writer)> {
+    let began = Instant::now();
+    let greeting = async {
+        let (mut reader, writer, certificate) = wire::dial(endpoint, link.options.tls.clone()).await?;
+        io::Result::Ok((reader.next().await?, reader, writer, certificate))
+    };
+    let (hello, reader, writer, certificate) =
+        timeout_while_running(link.options.silence, greeting).await??;
+    let connection = match hello {
+        Reply::Hello { version: PROTOCOL_VERSION, gateway, challenge, time, height } => {
+            lock(&link.clock).observe(height, time, began.elapsed());
+            Connection::new(gateway, endpoint.clone(), login_message(&challenge, certificate))
+        }
+        Reply::Hello { version, .. } => {
+            return Err(io::Error::other(format!("it speaks version {version}, not {PROTOCOL_VERSION}")));
+        }
+        Reply::Goodbye { reason } => return Err(io::Error::other(reason)),
+        _ => return Err(io::Error::other("it did not begin with a hello")),
+    };
+    Ok((connection, reader, writer))
 }
 
 /// Counts its own turns, so that a pause of this process uses up one at most.

@@ -29,7 +29,7 @@ class Client:
             chains=Chains(),
         )
         self._senders: dict[tuple[int, int], Sender] = {}
-        """The venue has one switch for each sender, however often it logs in."""
+        """A client has one switch for each sender, however often that logs in."""
 
     async def connect(self) -> Self:
         """Connects to the first gateway that answers. After a failure, it may be called again."""

@@ -1,13 +1,19 @@
 """Cancel on disconnect: a dead-man switch that the client keeps moving for as long as it reaches the venue.
 
 The switch is replicated, so it fires whatever has died. It stops only orders whose keys are older than its
-time, and fires once. Hence an order that may rest is sent only under a key that a confirmed switch covers."""
+time, and fires once. Hence an order that may rest is sent only under a key that a confirmed switch covers.
+
+Each client has a switch of its own, so that a living one cannot keep a dead one's orders on the book. Until
+`finalize` there is only the sender's plain switch. A client that has armed that renews both until its own is
+confirmed, and then disarms the plain one."""
 
 import asyncio
 import contextlib
 import itertools
+import secrets
 from collections.abc import Callable
 from functools import partial
+from typing import Literal, TypeAlias
 from uuid import UUID
 
 from ._connection import Connection
@@ -16,10 +22,18 @@ from ._link import Link
 from ._time import Backoff, created_ms
 from .actions import Action, Amend, DeadMan, Place, Replace, traffic_class
 from .errors import Failure, Refused
-from .outcomes import Done, Outcome, Problem
+from .outcomes import Done, Outcome, Problem, Rejected
 
 _RENEWALS_PER_TIMEOUT = 4
 _NEVER_RESTS = ("immediate_or_cancel", "ioc", "fill_or_kill", "fok", "market")
+_ASK_EVERY_S = 5
+_PLAIN = 0
+_TOO_MANY = Problem(
+    "invalid", "64 other clients of this key have a dead-man switch. Disarm them, or wait until they fire"
+)
+
+_Step: TypeAlias = Literal["arm plain", "arm own", "disarm plain"]
+"""A message that a renewal is made of."""
 
 
 def may_rest(action: Action) -> bool:
@@ -31,15 +45,54 @@ def may_rest(action: Action) -> bool:
     return action.order.time_in_force.lower().replace("-", "_") not in _NEVER_RESTS
 
 
+def _rejection(fate: Outcome | Failure) -> str | None:
+    return fate.effect.reason if isinstance(fate, Outcome) and isinstance(fate.effect, Rejected) else None
+
+
+def _lasting_refusal(fate: Outcome | Failure) -> Problem | None:
+    """A gateway may hear of `finalize` a moment after another, so that refusal passes."""
+    if isinstance(fate, Refused) and not may_pass(fate) and "has been finalized" not in fate.problem.message:
+        return fate.problem
+    return _TOO_MANY if _rejection(fate) == "out_of_range" else None
+
+
+class Armed:
+    """The switches that this client may have armed for one sender."""
+
+    def __init__(self) -> None:
+        self.number = 1 + secrets.randbelow(2**32 - 1)
+        self.plain = self.own = self.is_finalized = False
+
+    def next_steps(self, has_own: bool) -> list[_Step]:
+        """Notes what they arm. `has_own` once the venue has confirmed this client's switch."""
+        if not self.is_finalized:
+            self.plain = True
+            return ["arm plain"]
+        self.own = True
+        return ["disarm plain" if has_own else "arm plain", "arm own"] if self.plain else ["arm own"]
+
+    def action(self, step: _Step, at_ms: int) -> DeadMan:
+        if step == "disarm plain":
+            return DeadMan(None, _PLAIN)
+        return DeadMan(at_ms, self.number) if step == "arm own" else DeadMan(at_ms)
+
+    def disarming(self) -> list[DeadMan]:
+        if not self.own:
+            return [DeadMan(None)]
+        return [DeadMan(None, number) for number in ([_PLAIN, self.number] if self.plain else [self.number])]
+
+
 class Switch:
     def __init__(
         self,
         link: Link,
         sender: int,
+        armed: Armed,
         timeout_s: float,
-        send: Callable[[Action, UUID, Connection | None], Tracker],
+        send: Callable[[Action, UUID, Connection | None, float], Tracker],
     ) -> None:
         self._link, self._clock, self._sender, self._send = link, link.clock, sender, send
+        self._armed, self._has_own = armed, False
         self._covers_ms: float | Problem = 0
         self._changed = asyncio.Event()
         self._in_flight = 0
@@ -48,7 +101,7 @@ class Switch:
         self._missed = asyncio.Event()
         """Set a little after the last renewal in flight came to nothing, to call the next before its turn."""
         self._backoff = Backoff()
-        self.renewer = asyncio.create_task(self._renew(timeout_s))
+        self.renewer = asyncio.create_task(self._run(timeout_s))
 
     def end(self) -> None:
         self.renewer.cancel()
@@ -67,16 +120,36 @@ class Switch:
         self._changed.set()
         self._changed.clear()
 
+    async def _run(self, timeout_s: float) -> None:
+        if not self._armed.plain:
+            await self._ask_if_finalized()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._renew(timeout_s))
+            while not self._armed.is_finalized:
+                await asyncio.sleep(_ASK_EVERY_S)
+                if await self._ask_if_finalized():
+                    self._missed.set()
+
+    async def _ask_if_finalized(self) -> bool:
+        """No reply says which rules are in force. So this disarms the client's switch, which is not armed."""
+        if not self._armed.is_finalized:
+            probe, key = DeadMan(None, self._armed.number), self._clock.fresh_key()
+            fate = await asyncio.shield(self._send(probe, key, None, self._link.options.silence_s).fate)
+            self._armed.is_finalized = isinstance(fate, Outcome)
+        return self._armed.is_finalized
+
     async def _renew(self, timeout_s: float) -> None:
         """Each leaves on time, whatever became of the others: the venue heeds the greatest key."""
         for number in itertools.count(1):
-            # Keys may run a little ahead of the venue's clock.
-            key = self._clock.fresh_key()
-            at_ms = max(created_ms(key), self._clock.now_ms()) + round(timeout_s * 1000)
-            for way in self._ways():
-                self._in_flight += 1
-                fate = self._send(DeadMan(at_ms), key, way).fate
-                fate.add_done_callback(partial(self._renewed, number, at_ms))
+            ways = self._ways()
+            for step in self._armed.next_steps(self._has_own):
+                # Keys may run a little ahead of the venue's clock.
+                key = self._clock.fresh_key()
+                at_ms = max(created_ms(key), self._clock.now_ms()) + round(timeout_s * 1000)
+                for way in ways:
+                    self._in_flight += 1
+                    fate = self._send(self._armed.action(step, at_ms), key, way, timeout_s).fate
+                    fate.add_done_callback(partial(self._renewed, number, step, at_ms))
             self._missed.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s / _RENEWALS_PER_TIMEOUT):
@@ -89,15 +162,34 @@ class Switch:
         other = self._link.seek_other_than(current) if current and self._in_flight else None
         return [current, other] if other and self._sender in other.senders else [current]
 
-    def _renewed(self, number: int, at_ms: int, renewal: asyncio.Future[Outcome | Failure]) -> None:
+    def _renewed(self, number: int, step: _Step, at_ms: int, sent: asyncio.Future[Outcome | Failure]) -> None:
         self._in_flight -= 1
-        if number <= self._decided or self.renewer.cancelling():
+        if self.renewer.cancelling():
             return
-        if isinstance(fate := renewal.result(), Outcome) and isinstance(fate.effect, Done):
+        fate, is_moving = sent.result(), self._armed.plain and not self._has_own
+        is_done = isinstance(fate, Outcome) and isinstance(fate.effect, Done)
+        refusal = _lasting_refusal(fate)
+        if step == "arm own" and is_done:
+            self._has_own = True
+            if is_moving:
+                self._missed.set()
+        if step == "disarm plain":
+            # If it is superseded, another client has set it since.
+            if is_done or _rejection(fate) == "superseded":
+                self._armed.plain = False
+            elif not refusal:
+                self._follow_soon()
+        elif number <= self._decided:
+            return
+        elif is_done:
             self._decided, self._backoff = number, Backoff()
             self._cover(at_ms)
-        elif isinstance(fate, Refused) and not may_pass(fate):
+        elif not refusal:
+            if not self._in_flight:
+                self._follow_soon()
+        elif not (step == "arm own" and is_moving):
             self._decided = number
-            self._cover(fate.problem)
-        elif not self._in_flight:
-            asyncio.get_running_loop().call_later(self._backoff.next_wait_s(), self._missed.set)
+            self._cover(refusal)
+
+    def _follow_soon(self) -> None:
+        asyncio.get_running_loop().call_later(self._backoff.next_wait_s(), self._missed.set)

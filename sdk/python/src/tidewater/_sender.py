@@ -3,17 +3,16 @@
 import asyncio
 from collections import deque
 from collections.abc import Generator, Iterable
-from functools import partial
 from typing import Any
 from uuid import UUID
 
 from ._chain_cancel import ChainCancel
 from ._connection import Connection
-from ._disconnect import Switch, may_rest
+from ._disconnect import Armed, Switch, may_rest
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, Amend, Cancel, CancelMany, DeadMan, Replace, traffic_class
+from .actions import Action, Amend, Cancel, CancelMany, Replace, traffic_class
 from .errors import Failure, FateUnknown, Refused, Unreachable
 from .outcomes import Outcome, Problem
 
@@ -53,6 +52,7 @@ class Sender(Reader):
         self._shared = shared
         self._pauses: Pauses = {}
         self._switch: Switch | None = None
+        self._armed = Armed()
 
     async def execute(self, action: Action) -> Outcome:
         """Sends a message and waits for its outcome, or raises its `Failure`."""
@@ -161,21 +161,22 @@ class Sender(Reader):
         """Has the venue cancel this sender's orders once it has not heard from this client for so long:
         because the program, its network or all of its gateways have failed, or the client was closed.
 
-        It uses the sender's dead-man switch, so set that nowhere else. While the switch is not known to be
-        set, an order that may rest waits, and is refused after the client's patience. If this raises
-        `Unreachable`, it is in force all the same."""
+        That ends all of the sender's orders, even while another client of its key lives. While the switch is
+        not known to be set, an order that may rest waits, and is refused after the client's patience. If this
+        raises `Unreachable`, it is in force all the same."""
         if not 0.1 <= timeout_s <= 86_400:
             raise ValueError("the timeout must be from 0.1 s to a day")
-        self._set_switch(Switch(self._link, self.id, timeout_s, partial(self._send, worth_s=timeout_s)))
+        self._set_switch(Switch(self._link, self.id, self._armed, timeout_s, self._send))
         if (covered := await self._covered_key()) is _NOT_COVERED:
             raise Unreachable(_NOT_COVERED.message)
         if isinstance(covered, Problem):
             raise Refused(self._link.clock.fresh_key(), covered)
 
     async def keep_on_disconnect(self) -> Outcome:
-        """Undoes `cancel_on_disconnect`, by disarming the switch."""
+        """Undoes `cancel_on_disconnect`, by disarming this client's switch."""
         self._set_switch(None)
-        return await self.execute(DeadMan(None))
+        sent = [await self.submit(action) for action in self._armed.disarming()]
+        return [await pending for pending in sent][-1]
 
     def _set_switch(self, switch: Switch | None) -> None:
         if self._switch:

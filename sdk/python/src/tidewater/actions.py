@@ -172,6 +172,8 @@ class DeadMan(Tagged):
     """Cancels all of the sender's orders once the venue's clock passes `at_ms`. `None` disarms it."""
 
     at_ms: int | None
+    client: int | UnsetType | None = UNSET
+    """A number that names a switch of this client's own. With none, `at_ms=None` disarms all of them."""
 
 
 class Limits(Plain):

@@ -49,6 +49,8 @@ class Peer:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
         self.height, self.ails = HEIGHT, False
         self.senders: set[int] = set()
+        self.is_finalized = False
+        """Until it is set, a client's own dead-man switch is refused."""
         self.is_busy = False
         """Set it to call the next query of the newest header `busy`."""
         self.is_stuck = False
@@ -84,6 +86,9 @@ class Peer:
                     await self.reply("pong", id=request["id"], ailing=self.ails, **clock())
             elif request["type"] == "query" and request["query"] == {"type": "header", "height": None}:
                 await self.answer_header(request, cut_ms if self.is_stuck else clock()["time_ms"])
+            elif "client" in request.get("action", ()) and not self.is_finalized:
+                error = {"code": "invalid", "message": "unknown field `client`"}
+                await self.reply("copy", id=request["id"], verdict={"type": "refused", "error": error})
             elif logged_in:
                 self.requests.put_nowait(request)
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from uuid import UUID
 
 import pytest
-from gateway import HEIGHT, two_gateways
+from gateway import HEIGHT, Json, Peer, two_gateways
 
 import tidewater as tw
 from tidewater._time import created_ms
@@ -92,3 +92,64 @@ async def test_a_renewal_that_came_to_nothing_is_followed_before_its_turn(tmp_pa
         arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
         await peer.judge({"type": "expired"})
         await asyncio.gather(arming, peer.judge(DONE))
+
+
+async def next_switch(peer: Peer, verdict: Json = DONE) -> tuple[int | None, bool]:
+    """The number that the next message names, and whether it arms that switch."""
+    action = (await peer.judge(verdict))["action"]
+    return action.get("client"), action["at_ms"] is not None
+
+
+async def test_each_client_of_a_key_arms_and_disarms_only_a_switch_of_its_own(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        numbers = set()
+        for _ in range(2):
+            sender, peer = await venue.login_alone()
+            peer.is_finalized = True
+            arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
+            number, _ = await next_switch(peer)
+            assert number
+            assert await next_switch(peer) == (number, True)
+            await arming
+            _, again = await asyncio.gather(sender.cancel_on_disconnect(7_200), next_switch(peer))
+            _, last = await asyncio.gather(sender.keep_on_disconnect(), next_switch(peer))
+            assert [again, last] == [(number, True), (number, False)]
+            numbers.add(number)
+        assert len(numbers) == 2
+
+
+async def test_the_plain_switch_is_renewed_until_the_clients_own_is_armed_and_is_then_disarmed(
+    tmp_path: Path,
+) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        _, first = await asyncio.gather(sender.cancel_on_disconnect(20), next_switch(peer))
+        peer.is_finalized, plain = True, (None, True)
+        assert first == plain
+        while (probe := await next_switch(peer)) == plain:
+            pass
+        own, lost = (probe[0], True), {"type": "expired"}
+        while (sent := await next_switch(peer, lost)) == plain:
+            pass
+        assert sent == own
+        script = [
+            (DONE, plain),
+            (DONE, own),
+            (lost, (0, False)),
+            (DONE, own),
+            (DONE, (0, False)),
+            (DONE, own),
+        ]
+        for verdict, expected in [*script, (DONE, own)]:
+            assert await next_switch(peer, verdict) == expected
+
+
+async def test_a_key_with_too_many_switches_is_told_so(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        peer.is_finalized, effect = True, {"type": "rejected", "reason": "out_of_range", "message": ""}
+        arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
+        await peer.judge(DONE)
+        await peer.judge({"type": "outcome", "outcome": {"height": HEIGHT, "effect": effect}})
+        with pytest.raises(tw.Refused, match="64 other clients"):
+            await arming

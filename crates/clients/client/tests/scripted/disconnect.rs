@@ -1,5 +1,6 @@
 //! Cancel on disconnect.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_client::{Failure, Sender, SigningKey};
@@ -119,4 +120,77 @@ async fn a_renewal_that_came_to_nothing_is_followed_before_its_turn() {
         armed = sender.cancel_on_disconnect(HOUR) => assert_eq!(armed, Ok(())),
         () = script => {}
     }
+}
+
+/// The number that the next message names, and whether it arms that switch.
+async fn next_switch(peer: &mut Peer, verdict: client::Verdict) -> (Option<u32>, bool) {
+    match peer.judge(verdict).await.action {
+        Action::DeadMan { at } => (None, at.is_some()),
+        Action::ClientDeadMan(it) => (Some(it.0.client), it.0.at.is_some()),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Answers the question that a client asks over a connection of its own, and gives the client's number.
+async fn answer_probe(venue: &mut Venue) -> u32 {
+    let mut side = venue.accept().await;
+    let (Some(number @ 1..), false) = next_switch(&mut side, RAN).await else { panic!("it is no probe") };
+    side.left().await;
+    number
+}
+
+#[tokio::test]
+async fn each_client_of_a_key_arms_and_disarms_only_a_switch_of_its_own() {
+    let (mut venue, mut numbers) = (Venue::of(1, 0).await, Vec::new());
+    venue.is_finalized.store(true, Relaxed);
+    for _ in 0..2 {
+        let (sender, mut peer) = venue.login().await;
+        let first =
+            async { assert!(next_switch(&mut peer, RAN).await.0.is_some(), "it is the plain switch") };
+        let (armed, number, ()) =
+            tokio::join!(sender.cancel_on_disconnect(HOUR), answer_probe(&mut venue), first);
+        let (_, again) = tokio::join!(sender.cancel_on_disconnect(2 * HOUR), next_switch(&mut peer, RAN));
+        let (_, last) = tokio::join!(sender.keep_on_disconnect(), next_switch(&mut peer, RAN));
+        assert_eq!((armed, again, last), (Ok(()), (Some(number), true), (Some(number), false)));
+        numbers.push(number);
+    }
+    assert_ne!(numbers[0], numbers[1]);
+}
+
+#[tokio::test]
+async fn the_plain_switch_is_renewed_until_the_clients_own_is_armed_and_is_then_disarmed() {
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
+    // The gateway hangs up on the question, and the trading connection stays.
+    let (armed, first) = tokio::join!(sender.cancel_on_disconnect(HOUR), async {
+        venue.accept().await.left().await;
+        next_switch(&mut peer, RAN).await
+    });
+    let (plain, disarm, lost) = ((None, true), (Some(0), false), client::Verdict::Expired);
+    assert_eq!((armed, first), (Ok(()), plain));
+
+    venue.is_finalized.store(true, Relaxed);
+    let own = (Some(answer_probe(&mut venue).await), true);
+    let lagging = client::Verdict::Refused(Refusal::Invalid(orders::AWAITS_FINALIZE.into()));
+    let script = [
+        [(lost.clone(), plain), (lagging, own)],
+        [(RAN, plain), (RAN, own)],
+        [(lost, disarm), (RAN, own)],
+        [(RAN, disarm), (RAN, own)],
+    ];
+    for (verdict, expected) in script.into_iter().flatten() {
+        let next = tokio::time::timeout(crate::feeds::FOR_EVER, next_switch(&mut peer, verdict)).await;
+        assert_eq!(next, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn a_key_with_too_many_switches_is_told_so() {
+    let mut venue = Venue::of(1, 0).await;
+    venue.is_finalized.store(true, Relaxed);
+    let (sender, mut peer) = venue.login().await;
+    let outcome = Outcome { effect: Effect::Rejected(Rejection::OutOfRange), ..DONE };
+    let full = peer.judge(client::Verdict::Outcome { outcome, duplicate: false });
+    let (armed, ..) = tokio::join!(sender.cancel_on_disconnect(HOUR), answer_probe(&mut venue), full);
+    assert!(armed.unwrap_err().to_string().contains("64 other clients"));
 }

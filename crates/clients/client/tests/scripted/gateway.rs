@@ -12,7 +12,7 @@ use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Entry, GatewayId, Height, HolderId, PublicKey, SenderId, UnixMillis};
+use tidewater_types::{Action, Entry, GatewayId, Height, HolderId, PublicKey, SenderId, UnixMillis};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -24,6 +24,8 @@ pub const HEIGHT: Height = Height(100);
 pub struct Venue {
     /// While it is set, a gateway knows of no block until a login.
     pub is_starting: Arc<AtomicBool>,
+    /// Until it is set, a gateway hangs up on a client's own dead-man switch, as one of release 0.5.0 does.
+    pub is_finalized: Arc<AtomicBool>,
     pub options: Options,
     connections: mpsc::UnboundedReceiver<Peer>,
     /// The keys of senders 6, 7 and so on. Any other is sender 5.
@@ -92,7 +94,7 @@ impl Venue {
 
         let ((accepted, connections), mut gateways) = (mpsc::unbounded_channel(), Vec::new());
         let crowd = Arc::<Mutex<Vec<PublicKey>>>::default();
-        let is_starting = Arc::<AtomicBool>::default();
+        let [is_starting, is_finalized] = [(); 2].map(|()| Arc::<AtomicBool>::default());
         for gateway in 0..count {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             gateways.push(Endpoint {
@@ -100,7 +102,7 @@ impl Venue {
                 server_name: "gateway".into(),
             });
             let (acceptor, accepted, crowd) = (acceptor.clone(), accepted.clone(), crowd.clone());
-            let is_starting = is_starting.clone();
+            let (is_starting, is_finalized) = (is_starting.clone(), is_finalized.clone());
             tokio::spawn(async move {
                 while let Ok((socket, _)) = listener.accept().await {
                     socket.set_nodelay(true).unwrap();
@@ -111,6 +113,7 @@ impl Venue {
                                 stream,
                                 ahead_ms,
                                 is_starting.load(Relaxed),
+                                is_finalized.clone(),
                                 crowd.clone(),
                             ))
                             .ok();
@@ -123,6 +126,7 @@ impl Venue {
         Self {
             options: Options { silence, preferred: 1, ..Options::new(gateways, Arc::new(tls)) },
             is_starting,
+            is_finalized,
             connections,
             crowd,
         }
@@ -170,6 +174,7 @@ impl Peer {
         stream: tokio_rustls::server::TlsStream<tokio::net::TcpStream>,
         ahead_ms: i64,
         is_starting: bool,
+        is_finalized: Arc<AtomicBool>,
         numbers: Arc<Mutex<Vec<PublicKey>>>,
     ) -> Self {
         let (mut input, mut output) = tokio::io::split(stream);
@@ -263,6 +268,12 @@ impl Peer {
                         let header =
                             BlockHeader { height: Height(shown.load(Relaxed)), time, ..Default::default() };
                         automatic(Reply::Answer { id, answer: Answer::Header(header) }).ok()?
+                    }
+                    Request::Submit { entry: Entry { action: Action::ClientDeadMan(_), .. }, .. }
+                        if !is_finalized.load(Relaxed) =>
+                    {
+                        automatic(Reply::Goodbye { reason: "invalid: a frame is not a request".into() })
+                            .ok()?
                     }
                     Request::Extend | Request::Explain => {}
                     request => {
