@@ -1,5 +1,7 @@
 # Telling apart two histories that use one name
 
+Since 0.6.0 [the cluster file names the history](planned-forced-starts.md), and visits and epochs' dates are gone. Tags and the store's claims remain.
+
 ## The problem
 
 A restore or a forced start undoes blocks, and then uses their names again: block numbers, withdrawal numbers, and at

@@ -1,5 +1,7 @@
 # Whom a forced start waits for
 
+This is how 0.5.0 did it. [The operator now names the survivors](planned-forced-starts.md). The part on a seal that never committed still holds.
+
 With fewer than four intact disks in reach, empty replicas make up the number, and all that the absent ones hold is lost. But a survivor
 must be stopped to get its flag, so for a while it is absent too. The first rule was to wait for whoever a restarted primary had heard,
 and that knowledge was in memory. [Any restart lost it](bugs/ordering/restart-forgot-a-survivor.md), and the procedure is made of restarts.

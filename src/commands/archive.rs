@@ -9,7 +9,6 @@ use tidewater_archive::{Archive, Catalog, SPANS};
 use tidewater_archivist::{Named, Which, join_epochs, join_recent, stored_folders};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::{ClusterFile, Store};
-use tidewater_node::backup::lineage_of;
 use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
@@ -84,15 +83,14 @@ pub fn open(source: &str, dir: &Path, is_recent: bool) -> anyhow::Result<Arc<dyn
     let is_needed = path.exists() && (is_recent || !stored.is_named);
     let cluster =
         is_needed.then(|| ClusterFile::load(&path)).transpose()?.filter(|it| stored.is_of(&it.genesis()));
-    let restored = cluster.as_ref().map(|it| it.restore.as_ref().and_then(lineage_of).unwrap_or_default());
+    let plan = cluster.as_ref().map(ClusterFile::plan);
     let StoredEpochs { epochs, is_named, history, bucket } = stored;
-    let named =
-        if is_named { Named::ByPath } else { Named::ByClusterFile(restored.unwrap_or_default().epoch) };
+    let named = if is_named { Named::ByPath } else { Named::ByClusterFile(plan.unwrap_or_default().epoch) };
     let which = match history {
         Some(part) => {
             Which::parse(&part).with_context(|| format!("{part} is neither attempt-N nor history-TAG"))?
         }
-        None => restored.filter(|_| !is_named).map_or(Which::Only, Which::Restored),
+        None => plan.filter(|_| !is_named).map_or(Which::Only, Which::Planned),
     };
     let store: Arc<dyn tidewater_archive::Store> = Arc::new(bucket);
     let folders = |from| stored_folders(&store, epochs.iter().copied(), which, from);

@@ -8,20 +8,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_archive::Archive;
-use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
-use tidewater_config::{ClusterFile, Folder, NodeName, Store};
+use tidewater_config::{ClusterFile, Folder, NodeName};
 use tidewater_monitor::Sample;
 use tidewater_node::backup::{self, Manifest, Restored};
-use tidewater_types::{Epoch, NodeId, ReplicaId};
+use tidewater_types::NodeId;
 use tidewater_verify::{VerifyError, check_beginning, check_span};
 
+use super::epochs::{AfterEpoch, ask_primaries};
 use super::table::{print, remark};
 
 /// A node that runs no block for this long will store no snapshot.
 const PATIENCE: Duration = Duration::from_secs(15);
 const SAVED_WITHIN: Duration = Duration::from_secs(1);
-const PEER_PATIENCE: Duration = Duration::from_secs(3);
 /// A node that has been down for longer was not stopped for this backup.
 const LONGEST_STOP: Duration = Duration::from_secs(300);
 
@@ -53,10 +52,8 @@ pub struct RestoreArgs {
     /// Leave out the backup's logs, and with them what was not archived yet
     #[arg(long)]
     archive_only: bool,
-    /// The highest epoch that the venue has been in: its last height without the last 12 digits, or 0. Needed in the
-    /// operator's folder, unless the store can say
-    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u16).range(..i64::from(Epoch::LAST.0)))]
-    after_epoch: Option<u16>,
+    #[command(flatten)]
+    after_epoch: AfterEpoch,
 }
 
 pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result<ExitCode> {
@@ -130,10 +127,6 @@ fn report_age(backup: &Path, node: NodeId, venue: &Sample) -> bool {
     age > LONGEST_STOP
 }
 
-fn ask_primaries(cluster: &ClusterFile) -> Sample {
-    Sample::of(cluster, &Vec::from_iter(ReplicaId::all().map(NodeId::Primary)), PEER_PATIENCE)
-}
-
 /// The newest block that any replica in reach knows of.
 fn venue_height(cluster: &ClusterFile) -> Option<u64> {
     ask_primaries(cluster).committed_height()
@@ -199,37 +192,9 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     }
 }
 
-fn newest_stored_epoch(cluster: &ClusterFile) -> Result<Epoch> {
-    let Store { url, endpoint, region } = cluster.store.as_ref().context("the venue has no store")?;
-    let bucket = Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
-    let newest = bucket.and_then(|it| it.of_venue(&cluster.genesis()).newest_epoch());
-    newest.context("the store cannot be read")?.context("the store holds nothing of this venue")
-}
-
-/// The highest epoch that is taken. A cluster file or a backup cannot say, since it may be an old copy.
-fn highest_epoch(cluster: &ClusterFile, given: Option<Epoch>) -> Result<Epoch> {
-    match newest_stored_epoch(cluster) {
-        Ok(stored) => Ok(stored.max(given.unwrap_or_default())),
-        Err(_) if given.is_some() || backup::has_run_here(cluster) => Ok(given.unwrap_or_default()),
-        Err(cause) => anyhow::bail!(
-            "{cause:#}, so nothing here knows which epochs are taken. Add `--after-epoch N`, where N is the highest \
-             height that any client or node has seen, without its last 12 digits. It is {} if this cluster file is \
-             current and no start has been forced",
-            cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default()
-        ),
-    }
-}
-
 pub fn restore(RestoreArgs { backup, dir, archive_only, after_epoch }: RestoreArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
-    ensure!(
-        after_epoch.is_none() || backup::plans_here(&cluster),
-        "`--after-epoch` is for the operator's folder. Copy its cluster.toml here"
-    );
-    let used = match backup::plans_here(&cluster) {
-        true => highest_epoch(&cluster, after_epoch.map(Epoch))?,
-        false => Epoch(0),
-    };
+    let used = after_epoch.highest_taken(&cluster)?;
     let Restored { epoch, height, is_cut, planned, nodes, discarded } =
         backup::restore(&cluster, &backup, archive_only, used)?;
     print(format_args!("Epoch {epoch} begins from this backup, which reaches block {height}."))?;

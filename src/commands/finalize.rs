@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_config::{ClusterFile, Folder, NodeName};
 use tidewater_monitor::Finalized;
 
-use super::table::print;
+use super::table::{print, remark};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -38,6 +38,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             causes.iter().try_for_each(print)?;
             return Ok(ExitCode::FAILURE);
         }
+    }
+    // Releases up to 0.5.0 forced a start without saying so in the cluster file.
+    if let Err(cause) = super::epochs::name_the_trading_history(&cluster) {
+        remark(format_args!(
+            "The cluster file may not name the venue's epoch: {cause:#}. Run `tidewater keep-epoch`."
+        ));
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -6,6 +6,7 @@ mod bench;
 mod clock;
 mod dashboard;
 mod demo;
+mod epochs;
 mod export;
 mod finalize;
 mod init;
@@ -49,6 +50,10 @@ pub enum Command {
     Backup(backup::BackupArgs),
     /// Put the venue back to a backup, in a new epoch
     Restore(backup::RestoreArgs),
+    /// Start a venue that has lost most of its replicas from the data of the rest, in a new epoch
+    ForceStart(epochs::ForceArgs),
+    /// Give up a restore or forced start that was not carried out, and keep the epoch in which the venue trades
+    KeepEpoch(epochs::KeepArgs),
     /// Show whether orders can run, and each replica's height, hash, lag and lanes
     Status(status::Args),
     /// Make an upgrade final, once every node runs the new release. There is no way back
@@ -75,6 +80,8 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Backup(args) => backup::back_up(args),
             Self::Restore(args) => backup::restore(args),
+            Self::ForceStart(args) => epochs::force_start(args),
+            Self::KeepEpoch(args) => epochs::keep(args),
             Self::Status(args) => status::run(args),
             Self::Finalize(args) => finalize::run(args),
             Self::Dashboard(args) => dashboard::run(args),

@@ -30,8 +30,8 @@ pub struct Args {
     /// The folder with cluster.toml and this node's certificate. Its data goes there too
     #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
-    /// For a primary, once: start the venue in a new epoch, although too few replicas remain to prove that it is safe
-    #[arg(long)]
+    /// Only so that its error can name the command that replaced it.
+    #[arg(long, hide = true)]
     force_start: bool,
     /// For a primary or a follower: the most threads that its engine uses while it is behind. It has work for five
     /// [default: a third of its share of the machine's cores, up to 3]
@@ -59,6 +59,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn load_and_run(args: &Args) -> ExitCode {
+    if args.force_start {
+        tracing::error!(
+            "`--force-start` is gone. Run `tidewater force-start --lost REPLICAS` in the operator's folder, and then \
+             `tidewater force-start` on each host, as docs/recovery.md says"
+        );
+        return ExitCode::from(DO_NOT_RESTART);
+    }
     let path = Folder::new(&args.dir).cluster_file();
     match read_text(&path).map(|text| ClusterFile::parse(&text, &path)) {
         Ok(Ok(cluster)) => {
@@ -100,7 +107,6 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     }
     let options = Options {
         launched: args.launched,
-        force_start: args.force_start,
         core: args.core,
         threads: args.threads,
         frugal: args.machine.frugal,

@@ -24,6 +24,9 @@ pub struct Args {
     /// Tell stories of restores, forced starts and duplicate replicas instead
     #[arg(long)]
     histories: bool,
+    /// Tell stories of forced starts that faults interrupt, or that are given up, instead
+    #[arg(long, conflicts_with = "histories")]
+    forced_starts: bool,
     /// Replay one seed, and tell its whole story
     #[arg(long, conflicts_with_all = ["seeds", "from", "max_failures"])]
     seed: Option<u64>,
@@ -32,8 +35,19 @@ pub struct Args {
     trace: Option<String>,
 }
 
+impl Args {
+    /// With the option that chooses it.
+    fn story(&self) -> (fn(u64) -> Outcome, &'static str) {
+        match self {
+            Self { histories: true, .. } => (tidewater_sim::run_history, " --histories"),
+            Self { forced_starts: true, .. } => (tidewater_sim::run_forced_start, " --forced-starts"),
+            _ => (tidewater_sim::run, ""),
+        }
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let story = if args.histories { tidewater_sim::run_history } else { tidewater_sim::run };
+    let (story, _) = args.story();
     let passed = match args.seed {
         Some(seed) => replay(story, seed, args.trace.as_deref())?,
         None => sweep(story, &args),
@@ -70,7 +84,7 @@ fn sweep(story: fn(u64) -> Outcome, args: &Args) -> bool {
         Some(seed) => announce(format_args!(
             "{} of {ran} seeds failed; replay one with `tidewater sim --seed {seed}{}`",
             failures.len(),
-            if args.histories { " --histories" } else { "" }
+            args.story().1
         )),
     }
     failures.is_empty()

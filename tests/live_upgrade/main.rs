@@ -1,6 +1,7 @@
 //! A venue that trades on the last release's own binary is upgraded to this one, by the steps of `docs/upgrading.md`.
 //! Every node is stopped by SIGKILL.
 
+mod epochs;
 #[path = "../room/mod.rs"]
 mod room;
 mod traders;

@@ -129,12 +129,16 @@ impl Venue {
         self.nodes.retain(|&node, _| !which(node));
     }
 
+    pub fn start(&mut self, release: Release, node: NodeId, flags: &[&str]) {
+        let log = File::options().create(true).append(true).open(self.log_of(node)).unwrap();
+        self.nodes.insert(node, Running(self.node(release, node).args(flags).stderr(log).spawn().unwrap()));
+    }
+
     /// Kills those nodes, starts them on `release`, and waits until every node is ready and no hash differs.
     pub fn install(&mut self, release: Release, which: impl Fn(NodeId) -> bool) {
         self.kill(&which);
         for node in self.cluster.processes().filter(|&node| which(node)) {
-            let log = File::options().create(true).append(true).open(self.log_of(node)).unwrap();
-            self.nodes.insert(node, Running(self.node(release, node).stderr(log).spawn().unwrap()));
+            self.start(release, node, &[]);
         }
         self.await_status(release, |status| status["ready_nodes"] == status["nodes"]);
     }

@@ -93,13 +93,15 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
     assert!(code == 503 && reason.contains("a leader"), "{code} {reason}");
     assert!(venue.admin(primary, "metrics").1.contains("\ntidewater_ready{node=\"primary-0\"} 0.0\n"));
 
-    venue.stop(in_replicas(&survivors));
-    venue.start(in_replicas(&survivors), " --force-start");
+    venue.follow_manual("## Force a start", |node| node.replica().is_none() || in_replicas(&survivors)(node));
     await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
     assert_eq!(venue.capacity(), 333_000);
     eventually("a ready primary", || venue.admin(primary, "ready") == (200, "ok\n".to_owned()));
 
+    // They stay out until they have the cluster file, and then need no restart.
     venue.start(in_replicas(&[4, 5, 6]), "");
+    venue.await_problem("the epoch that its cluster file names, which here is 0");
+    venue.hand_out(|_| true);
     await_status(venue.dir.path(), all_agree);
 }
 

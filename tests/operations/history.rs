@@ -18,7 +18,7 @@ use crate::support::{
 const MANUAL: &str = include_str!("../../docs/recovery.md");
 const DO_NOT_RESTART: Option<i32> = Some(78);
 
-fn primary(number: u8) -> NodeId {
+pub fn primary(number: u8) -> NodeId {
     NodeId::Primary(ReplicaId(number))
 }
 
@@ -54,7 +54,7 @@ impl Deployment {
         await_status(self.dir.path(), |status| status["problems"].to_string().contains(words));
     }
 
-    fn await_marks(&self) {
+    pub fn await_marks(&self) {
         eventually("every primary's mark", || {
             let is_marked = |number| {
                 fs::read_dir(self.folder_of(primary(number)).marks(primary(number))).unwrap().count() == 2
@@ -63,7 +63,7 @@ impl Deployment {
         });
     }
 
-    fn assert_no_venue_begins(&self) {
+    pub fn assert_no_venue_begins(&self) {
         // Seven that hear each other would have made a venue long before each has said so twenty times.
         for _ in 0..20 {
             let status = await_status(self.dir.path(), |it| {
@@ -79,8 +79,50 @@ impl Deployment {
         }
     }
 
+    /// Copies the operator's cluster file to the hosts of the nodes that `reach` picks.
+    pub fn hand_out(&self, reach: impl Fn(NodeId) -> bool) {
+        let file = ClusterFile::load(&self.cluster.folder.cluster_file()).unwrap();
+        self.cluster.nodes().filter(|&it| reach(it)).for_each(|it| file.save(&self.folder_of(it)).unwrap());
+    }
+
+    /// Runs a command in the operator's folder. It would also write to the hosts' folders inside that, in which nodes run here, so it
+    /// gets a copy without them.
+    pub fn plan(&self, words: &str) -> String {
+        let hosts = self.dir.path().join("hosts");
+        let aside = tempfile::tempdir().unwrap();
+        let entries = || fs::read_dir(self.dir.path()).unwrap().map(|it| it.unwrap().path());
+        for path in entries().filter(|it| *it != hosts && it.extension().is_none_or(|it| it != "log")) {
+            copy(&path, aside.path());
+        }
+        let said = succeed(aside.path(), words);
+        for name in fs::read_dir(aside.path()).unwrap().map(|it| it.unwrap().file_name()) {
+            if name == "cluster.toml" || name.to_string_lossy().starts_with('.') {
+                fs::copy(aside.path().join(&name), self.dir.path().join(&name)).unwrap();
+            }
+        }
+        said
+    }
+
+    /// Plans a forced start from these stopped `survivors`, and carries it out on them and on the `lost` that take part.
+    pub fn force(&self, survivors: &[u8], lost: &[u8]) {
+        let others = (0..7).filter(|it| !survivors.contains(it)).map(|it| it.to_string());
+        self.plan(&format!("force-start --after-epoch 0 --lost {}", Vec::from_iter(others).join(",")));
+        let replicas = [survivors, lost].concat();
+        self.hand_out(|node| node.replica().is_none() || in_replicas(&replicas)(node));
+        replicas.iter().for_each(|&it| _ = succeed(self.folder_of(primary(it)).path(), "force-start"));
+    }
+
+    /// Forces a start from the first four primaries, which are stopped. The operator's clock and theirs have the same `env`.
+    fn force_four_with(&mut self, env: &[(&str, &str)]) {
+        let survivors = [0, 1, 2, 3];
+        let words = "force-start --after-epoch 0 --lost 4,5,6";
+        assert!(command(self.dir.path(), words).envs(env.iter().copied()).output().unwrap().status.success());
+        survivors.iter().for_each(|&it| _ = succeed(self.folder_of(primary(it)).path(), "force-start"));
+        self.start_with(|node| survivors.iter().any(|&it| node == primary(it)), "", env);
+    }
+
     /// Follows the commands under `heading` in the manual, on the hosts of the nodes that `reach` picks.
-    fn follow_manual(&mut self, heading: &str, reach: impl Fn(NodeId) -> bool) {
+    pub fn follow_manual(&mut self, heading: &str, reach: impl Fn(NodeId) -> bool) {
         let script = MANUAL.split(heading).nth(1).unwrap().split("```").nth(1).unwrap();
         let mut hosts: Vec<PathBuf> =
             self.cluster.nodes().filter(|&it| reach(it)).map(|it| self.folder_of(it).path().into()).collect();
@@ -102,6 +144,7 @@ impl Deployment {
                         .iter()
                         .for_each(|host| _ = succeed(host, &words.replace("/var/lib/tidewater", ".")));
                 }
+                ("tidewater", words) if words.starts_with("force-start") => _ = self.plan(words),
                 ("tidewater", words) => _ = succeed(&dir, words),
                 _ => panic!("the manual has a step that this test lacks: {line}"),
             }
@@ -240,72 +283,6 @@ fn machines_that_get_each_others_addresses_make_no_new_venue() {
 }
 
 #[test]
-fn the_nodes_of_two_forced_starts_by_different_survivors_never_link() {
-    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
-    venue.await_marks();
-    // Replica 2 is left with the first history, in which a deposit was made.
-    for (survivor, new, deposit, balance) in [(0, [2, 3, 4], 50, "150"), (1, [3, 4, 5], 7, "107")] {
-        venue.stop(|_| true);
-        for node in new.map(primary).into_iter().chain([NodeId::Gateway(tidewater_types::GatewayId(0))]) {
-            let folders = ["data", "marks"].map(|name| venue.folder_of(node).path().join(name));
-            folders.iter().filter(|it| it.exists()).for_each(|it| fs::remove_dir_all(it).unwrap());
-        }
-        venue.start(|node| node.replica() == Some(ReplicaId(survivor)), " --force-start");
-        venue.start(|node| node.replica().is_none_or(|replica| new.contains(&replica.0)), "");
-        await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
-        venue.deposit(deposit);
-        let (found, height) = venue.account();
-        assert_eq!((found.as_str(), height.epoch()), (balance, Epoch(1)));
-    }
-    venue.start(in_replicas(&[2]), "");
-    // `await_problem` would object to its hashes, which rightly differ from the venue's.
-    eventually("the cause", || {
-        let said = command(venue.dir.path(), "status --json").output().unwrap().stdout;
-        String::from_utf8_lossy(&said).contains("epoch 1 of another restore or forced start")
-    });
-    venue.deposit(1);
-    assert_eq!(venue.account().0, "108");
-
-    venue.stop(in_replicas(&[2]));
-    for name in ["data", "marks"] {
-        fs::remove_dir_all(venue.folder_of(primary(2)).path().join(name)).unwrap();
-    }
-    venue.start(in_replicas(&[2]), "");
-    await_status(venue.dir.path(), |status| status["ready_nodes"] == 5 * 4 + 2);
-}
-
-#[test]
-fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
-    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
-    let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);
-    venue.await_marks();
-    venue.stop(|_| true);
-    (0..7).for_each(|it| fs::rename(data(&venue, it, "data"), data(&venue, it, "unmounted")).unwrap());
-    for flags in ["", " --force-start"] {
-        venue.start(|_| true, flags);
-        venue.await_problem(if flags.is_empty() {
-            "volume is not mounted"
-        } else {
-            "refuses to force a start"
-        });
-        venue.assert_no_venue_begins();
-        venue.stop(|_| true);
-    }
-
-    for number in 0..3 {
-        fs::remove_dir_all(data(&venue, number, "data")).unwrap();
-        fs::rename(data(&venue, number, "unmounted"), data(&venue, number, "data")).unwrap();
-    }
-    venue.start(in_replicas(&[0, 1, 2]), " --force-start");
-    venue.start(|node| node.replica().is_none_or(|replica| replica.0 == 3), "");
-    await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
-    let (balance, height) = venue.account();
-    assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(1)));
-    venue.start(in_replicas(&[4, 5, 6]), "");
-    await_status(venue.dir.path(), all_agree);
-}
-
-#[test]
 fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let (dir, retired) = (venue.dir.path().to_owned(), venue.folder_of(primary(6)));
@@ -366,7 +343,7 @@ fn the_backup_of_a_replica_that_the_venue_has_long_left_behind_is_kept_and_fails
 
     let env = ahead(&dir, DAY_S);
     let env = env.each_ref().map(|(name, value)| (*name, value.as_str()));
-    venue.start_with(|node| (0..4).map(primary).any(|it| it == node), " --force-start", &env);
+    venue.force_four_with(&env);
     await_status(&dir, |status| status["orders"]["cause"] == "no_market");
     eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
     assert!(fail(host.path(), "backup ../../late").contains("behind the venue"));
@@ -391,7 +368,7 @@ fn a_forced_start_follows_the_wall_clocks_and_keeps_the_keys_and_blocks_of_both_
     let env = ahead(&dir, DAY_S);
     let env = env.each_ref().map(|(name, value)| (*name, value.as_str()));
     let is_forced = |node| is_primary(node) && in_replicas(&[0, 1, 2, 3])(node);
-    venue.start_with(is_forced, " --force-start", &env);
+    venue.force_four_with(&env);
     await_status(&dir, |status| status["orders"]["cause"] == "no_market");
     eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
     venue.start_with(|node| is_primary(node) && !is_forced(node), "", &env);

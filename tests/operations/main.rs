@@ -10,6 +10,7 @@ mod deploy;
 mod deployment;
 mod faults;
 mod files;
+mod forced_starts;
 mod four_left;
 mod history;
 mod mock_store;

@@ -152,7 +152,7 @@ pub struct Candidate {
     /// It has waited long enough for a seventh replica.
     pub settle_for_six: bool,
     pub forced: bool,
-    /// The replicas that are known to have outlived the disaster, and may have their data.
+    /// The replicas that the operator has named as survivors.
     pub survivors: Replicas,
 }
 
@@ -209,7 +209,7 @@ pub fn elects(promises: &[Option<Ballot>], roll: Roll, candidate: Candidate) -> 
     }
     // The operator can vouch for replicas that are gone, but the best chain in reach must still win.
     let is_best = any >= majority && any == promises.iter().flatten().count();
-    // Empty replicas stand in only for those, and never for a survivor that is away to be given its flag.
+    // Empty replicas stand in only for those, and never for a survivor that is away.
     let lacks_nobody = covered || candidate.survivors.iter().all(|index| promises[index].is_some());
     (candidate.forced && is_best && lacks_nobody).then_some(Start::Forced)
 }

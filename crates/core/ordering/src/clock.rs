@@ -8,8 +8,8 @@
 //! | ahead | the venue is running | runs on |
 //! | up to 5 minutes ahead | it starts cold | leaps |
 //! | further ahead, or may be | it starts cold | runs on [unconfirmed](ClockState::Unconfirmed) |
-//! | ahead | it is restored | first leaps as far as the operator's own clock agreed, and then as above |
-//! | ahead | it is forced, or restored with no such clock | first leaps as far as four of them agree, and then as above |
+//! | ahead | it is restored or forced | first leaps as far as the operator's own clock agreed, and then as above |
+//! | ahead | that was planned with no such clock | first leaps as far as four of them agree, and then as above |
 //! | ahead | it is new, or leaves rules before 4, or the operator says `set-clock` | leaps |
 //! | behind | | runs on |
 //! | behind | the operator says `set-clock` | [eases](ClockState::Easing) |
@@ -87,8 +87,6 @@ pub struct Clock {
     last: (u64, Micros),
     /// The true time lay in this range, at the last monotonic time at which four wall clocks were in reach.
     walls: Option<(RangeInclusive<UnixMillis>, Micros)>,
-    /// The median of those clocks then, or the earlier of two.
-    median: UnixMillis,
     leaps_until_us: Micros,
     eases_until_us: Micros,
     skip_to: UnixMillis,
@@ -127,13 +125,7 @@ impl Clock {
         let wrong = if Bug::TrustTheClocksInReach.is_planted() { (clocks.len() - 1) / 2 } else { QUORUM - 1 };
         if let (Some(&earliest), Some(&latest)) = (least.get(wrong), most.get(wrong)) {
             self.walls = Some((earliest..=latest, now_us));
-            self.median = least[least.len() / 2];
         }
-    }
-
-    /// The likeliest true time. With four clocks in reach, one that is wrong moves an end of their range, but not this.
-    pub fn median_wall(&self, now_us: Micros) -> Option<UnixMillis> {
-        self.walls.as_ref().map(|(_, at_us)| self.median + (now_us - at_us) / 1_000)
     }
 
     /// The nearest time to `time` that the wall clocks allow.

@@ -14,8 +14,8 @@ use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
 use crate::adoption::Adoption;
+use crate::forcing;
 use crate::peers::Heard;
-use crate::survivors;
 use crate::suspicion::Suspicion;
 use crate::view::View;
 use tidewater_dag::quorum::{Ballot, Candidate, elects};
@@ -59,8 +59,6 @@ pub struct Election {
     all_ail_until_us: Micros,
     /// A committed anchor whose batches this replica's workers may still lack, and since when.
     awaited: (u64, Micros),
-    /// The operator's word holds until this replica has caught up. Commits that it learns of before may be old.
-    forced: bool,
     settle_for_six: bool,
     /// Who has promised this replica's term, in what standing, and since when that has been so.
     promised: ([Option<(Incarnation, Standing)>; REPLICAS], Micros),
@@ -71,14 +69,6 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn force(&mut self) {
-        self.forced = true;
-    }
-
-    pub fn is_forced(&self) -> bool {
-        self.forced
-    }
-
     pub fn note_term(&mut self, now_us: Micros, term: Term) {
         self.adopting.take_if(|(own, _)| *own != term);
         self.suspicion.note_term(now_us, term.number);
@@ -101,10 +91,6 @@ impl Election {
     pub fn note_commit(&mut self) {
         self.suspicion.note_commit();
         (self.suspecting_since_us, self.settle_for_six) = (None, false);
-    }
-
-    pub fn note_caught_up(&mut self) {
-        self.forced = false;
     }
 
     pub fn note_holdings(&mut self, now_us: Micros, view: &View) {
@@ -247,7 +233,7 @@ impl Election {
                 supporters[other.author.index()] =
                     is_heard(other.author, other.incarnation).then(|| other.coming_ballot());
             }
-            let start = |vote| elects(&supporters, view.roll(), self.candidate(now_us, vote, view));
+            let start = |vote| elects(&supporters, view.roll(), self.candidate(vote, &supporters, view));
             let highest = supporters.iter().flatten().map(|it| it.vote).max()?;
             let is_behind = leader == view.me
                 && start(ballot.vote) != Some(Start::Warm)
@@ -284,7 +270,7 @@ impl Election {
         // A standing only ever rises. So if each has said the same again, all were true when the last came.
         let mut others = ReplicaId::all().filter(|&it| it != view.me && promises[it.index()].is_some());
         let is_confirmed = others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
-        let candidate = Candidate { is_confirmed, ..self.candidate(now_us, own.vote, view) };
+        let candidate = Candidate { is_confirmed, ..self.candidate(own.vote, &promises, view) };
         elects(&promises, view.roll(), candidate)
             .filter(|_| view.may_lead())
             // One that has restarted takes the venue's time from four wall clocks.
@@ -303,7 +289,7 @@ impl Election {
             ballots[other.author.index()] =
                 hears(other, view.me, view.incarnation, view).then(|| other.ballot());
         }
-        let candidate = Candidate { settle_for_six: true, ..self.candidate(now_us, own.vote, view) };
+        let candidate = Candidate { settle_for_six: true, ..self.candidate(own.vote, &ballots, view) };
         elects(&ballots, view.roll(), candidate).is_none()
     }
 
@@ -342,14 +328,14 @@ impl Election {
     }
 
     /// For a forecast, which takes the promises for confirmed.
-    fn candidate(&self, now_us: Micros, vote: AnchorId, view: &View) -> Candidate {
+    fn candidate(&self, vote: AnchorId, ballots: &[Option<Ballot>], view: &View) -> Candidate {
         Candidate {
             vote,
             unborn: view.chain.is_unborn(),
             is_confirmed: true,
             settle_for_six: self.settle_for_six,
-            forced: self.forced,
-            survivors: if self.forced { survivors::known(now_us, view) } else { Replicas::NONE },
+            forced: forcing::may_force(ballots, view),
+            survivors: if forcing::is_first_try(view) { view.history.plan.survivors } else { Replicas::NONE },
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidewater_types::dag::{Anchor, Standing, Start};
 use tidewater_types::disk::Disk;
-use tidewater_types::epoch::EpochTag;
+use tidewater_types::epoch::{EpochTag, Lineage, Plan};
 use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
 
 use crate::Primary;
@@ -14,43 +14,39 @@ use crate::chain::Chain;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct History {
-    /// The lowest epoch in which this replica may seal a block.
-    epoch: Epoch,
-    /// The venue has traded, so a chain that never has is not the venue's.
-    born: bool,
-    /// The epoch of the last restore, and what the operator's clock read when that was chosen, or 0.
-    restored: (Epoch, UnixMillis),
+    /// Where this replica stands. It seals no block in a lower epoch.
+    pub lineage: Lineage,
+    /// What its cluster file says, if that is of the same history.
+    pub plan: Plan,
 }
 
 impl History {
-    /// The epoch of a term that was won under `start`. If it is a new one, the term's first anchor seals
-    /// a block in it.
-    pub(crate) fn epoch_of_term(self, start: Start, chain: &Chain) -> Epoch {
-        let reached = chain.tip().height.epoch();
-        self.epoch.max(if start == Start::Forced { reached.next() } else { reached })
+    /// The epoch of a term that follows this chain. If it is a new one, the term's first anchor seals a block in it.
+    pub(crate) fn epoch_of_term(self, chain: &Chain) -> Epoch {
+        self.lineage.epoch.max(chain.tip().height.epoch())
     }
 
     /// Whether this chain has yet to reach the epoch that the replica is in, as after a restore.
     pub(crate) fn is_ahead_of(self, chain: &Chain) -> bool {
-        self.epoch > chain.tip().height.epoch()
+        self.lineage.epoch > chain.tip().height.epoch()
     }
 
     /// The latest time that blocks may have had which this start has undone. The clock must pass it, or a key that expired there
-    /// could run. Only the plan of a restore sets a bound: a survivor cannot tell for how long the venue went on without it.
+    /// could run. Only the plan sets a bound: a survivor cannot tell for how long the venue went on without it.
     pub(crate) fn undone_until(self, chain: &Chain) -> UnixMillis {
         let tip = chain.tip();
         // An epoch's first block is sealed in the cold start.
         let begins_epoch = self.is_ahead_of(chain) || !tip.seal.trading;
-        match self.restored {
+        match self.plan.planned_ms {
             _ if !begins_epoch => 0,
-            (epoch, planned @ 1..) if epoch == self.epoch && tip.height.epoch() <= epoch => planned,
+            planned @ 1.. if tip.height.epoch() <= self.plan.epoch => planned,
             _ => UnixMillis::MAX,
         }
     }
 
-    /// Whether a replica with this chain may stand for leader.
+    /// Whether a replica with this chain may stand for leader. Once the venue has traded, a chain that never has is not its own.
     pub(crate) fn may_lead(self, chain: &Chain) -> bool {
-        !(self.born && chain.is_unborn())
+        !(self.lineage.is_born() && chain.is_unborn())
     }
 }
 
@@ -63,15 +59,11 @@ impl Primary {
         chain.finish_restoring(wait)
     }
 
-    /// The venue has traded, and is in `epoch` or a later one.
-    pub fn note_history(&mut self, epoch: Epoch) {
-        self.view.history =
-            History { epoch: epoch.max(self.view.history.epoch), born: true, ..self.view.history };
-    }
-
-    /// The operator planned the restore of `epoch` at `time`, by a clock that is none of the replicas'.
-    pub fn note_restore(&mut self, epoch: Epoch, time: UnixMillis) {
-        self.view.history.restored = (epoch, time);
+    /// Says where this replica stands, and what its cluster file names. Call it before the first poll, and when either changes.
+    pub fn note_history(&mut self, lineage: Lineage, plan: Plan) {
+        let plan = if plan.lineage().is_with(lineage) { plan } else { Plan::default() };
+        self.view.forcing.is_held |= lineage.is_forcing() && !self.view.history.lineage.is_forcing();
+        self.view.history = History { lineage, plan };
     }
 
     /// This replica has once stored the commit at `index`. Returns whether its disk has lost that, and so
@@ -93,28 +85,8 @@ impl Primary {
     /// Whether this replica is caught up, and commits with a quorum.
     pub fn is_live(&self, now_us: Micros) -> bool {
         self.view.standing == Standing::Active
-            && self.has_quorum(now_us)
+            && self.view.peers.live(now_us).count() + 1 >= QUORUM
             && self.waited_us(now_us) < self.view.timers.silence_us
-    }
-
-    pub(crate) fn has_quorum(&self, now_us: Micros) -> bool {
-        self.view.peers.live(now_us).count() + 1 >= QUORUM
-    }
-
-    /// The venue's time at the newest commit.
-    pub fn committed_time(&self) -> UnixMillis {
-        self.view.chain.committed().time
-    }
-
-    /// The date for an epoch that the newest commit has just begun. The venue's clock may not have followed the wall clocks
-    /// yet, but those say nothing of a commit from before this process.
-    pub fn date(&self, now_us: Micros) -> UnixMillis {
-        let time = self.committed_time();
-        self.clock.median_wall(now_us).filter(|_| self.joined.is_some()).map_or(time, |wall| wall.max(time))
-    }
-
-    pub fn voted_epoch(&self) -> EpochTag {
-        self.view.chain.accepted().epoch_tag()
     }
 
     /// The epoch of the newest commit, once the venue has traded.

@@ -33,8 +33,7 @@ use crate::speaker::Speaker;
 use crate::stand_in::{self, StandIn};
 use crate::timing::Timing;
 use crate::view::View;
-use crate::visit::Visit;
-use crate::{losses, stranded, upgrading};
+use crate::{forcing, losses, stranded, upgrading};
 
 pub(crate) enum Role {
     /// A candidate follows too, until it has won.
@@ -59,7 +58,6 @@ pub struct Primary {
     pub(crate) catch_up: CatchUp,
     pub(crate) backfill: Option<Backfill>,
     pub(crate) salvage: Salvage,
-    pub(crate) visit: Option<Visit>,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
     /// When the seal of each block was written, from the newest committed one on. A new term can drop the rest.
@@ -105,7 +103,6 @@ impl Primary {
             catch_up: CatchUp::default(),
             backfill: None,
             salvage: Salvage::default(),
-            visit: None,
             joined: None,
             sealed_us: BTreeMap::new(),
             stand_in: StandIn::default(),
@@ -139,13 +136,6 @@ impl Primary {
         self.view.layout.shards = shards;
     }
 
-    /// Lets any four replicas start the venue in a new epoch, if one of them has traded. Whatever only the
-    /// missing ones hold is lost.
-    pub fn force_start(&mut self) {
-        self.note_history(Default::default());
-        self.election.force();
-    }
-
     fn handle(
         &mut self,
         now_us: Micros,
@@ -156,12 +146,11 @@ impl Primary {
         match (from, message) {
             (NodeId::Primary(replica), ToPrimary::Vertex { difference, history }) => {
                 match self.view.peers.decode(replica, &difference) {
-                    Some(heard) if self.visit.is_some() => self.view.peers.record(now_us, heard),
-                    Some(heard) => self.receive(now_us, heard, history)?,
-                    None => {}
+                    Some(heard) if !self.view.forcing.is_held => self.receive(now_us, heard, history)?,
+                    _ => {}
                 }
             }
-            _ if self.visit.is_some() => {}
+            (NodeId::Primary(_), _) if self.view.forcing.is_held => {}
             (NodeId::Primary(asker), ToPrimary::NeedAnchors { after }) => {
                 let whole = !matches!(self.role, Role::Following) || asker == self.view.chain.term().leader;
                 let trading = self.is_trading() && self.waited_us(now_us) < self.view.timers.silence_us;
@@ -362,7 +351,6 @@ impl Primary {
             view.chain.note_caught_up();
             if view.chain.is_trusted() {
                 view.standing = Standing::Active;
-                self.election.note_caught_up();
                 tracing::info!(height = view.chain.committed().height.0, "caught up");
             }
         }
@@ -419,7 +407,7 @@ impl Primary {
             tracing::info!(term = term.number, leader = %term.leader, "promising");
             self.promise(now_us, term);
         }
-        // A successor would force the start again, in yet another epoch.
+        // A successor would have to force the start again.
         if let Role::Leading(leader) = &self.role
             && self.view.chain.tip().start != Start::Forced
             && let Some(successor) = self.election.better_placed(now_us, &self.view)
@@ -507,8 +495,8 @@ impl Machine for Primary {
             self.view.commits = Commits::new(now_us, &self.view.chain);
             (0..self.view.me.0).for_each(|replica| out.dial(NodeId::Primary(ReplicaId(replica))));
         }
-        if self.visit.is_some() {
-            self.watch_survivors(now_us);
+        self.view.forcing.is_held = forcing::hindrance(&self.view).is_some();
+        if self.view.forcing.is_held {
             return Ok(now_us + self.view.timers.heartbeat_us);
         }
         self.view.chain.collect_syncs()?;
@@ -554,7 +542,6 @@ impl Machine for Primary {
             self.election.note_holdings(now_us, &self.view);
             self.watch_shards(now_us);
             losses::watch(now_us, &mut self.view);
-            self.watch_survivors(now_us);
             self.keep_time(now);
             self.inform_workers(now_us, out);
         }

@@ -5,7 +5,7 @@ use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::primary::{Primary, Role};
-use crate::{outage, stranded, survivors};
+use crate::{forcing, outage, stranded};
 
 /// Far longer than a busy worker keeps its primary waiting.
 const WORKER_SILENCE_US: Micros = 1_000_000;
@@ -77,16 +77,13 @@ impl Primary {
         if chain.is_disk_hung(now_us) {
             return Some("its log's disk, whose writes hang".into());
         }
-        if let Some(visit) = &self.visit {
-            return Some(visit.complaint());
-        }
-        if let Some(survivor) = survivors::complaint(now_us, view).filter(|_| self.election.is_forced()) {
-            return Some(survivor);
+        if let Some(hindrance) = forcing::hindrance(view).filter(|_| view.forcing.is_held) {
+            return Some(hindrance);
         }
         if let Some(index) = view.unheld {
             return Some(format!(
                 "batches of anchor {index}, which no replica in reach is known to hold. The forced start gives them up \
-                 once four replicas are in reach, and every worker and executor of those in reach runs"
+                 once four replicas and all survivors are in reach, and every worker and executor of those in reach runs"
             ));
         }
         if let Some(workers) = stranded::awaited_workers(now_us, view) {
@@ -96,6 +93,9 @@ impl Primary {
             ));
         }
         if self.election.suspects(now_us, view) {
+            if let Some(complaint) = forcing::complaint(now_us, view) {
+                return Some(complaint);
+            }
             let replicas = others.map(|it| (it.author, it.standing)).chain([(view.me, view.standing)]);
             let standings = replicas.clone().map(|(_, standing)| standing);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();

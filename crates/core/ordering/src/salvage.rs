@@ -20,8 +20,8 @@ use tidewater_types::disk::Disk;
 use tidewater_types::{Micros, QUORUM};
 
 use crate::chain::Chain;
+use crate::forcing;
 use crate::primary::{Primary, Role};
-use crate::survivors;
 
 #[derive(Default)]
 pub(crate) struct Salvage {
@@ -50,7 +50,8 @@ impl Primary {
         let is_cold = self.joined.is_none()
             && matches!(self.role, Role::Following)
             && others().all(|it| it.standing != Standing::Active);
-        let is_forced = is_cold && (self.election.is_forced() || others().any(|it| it.gossip.is_forced));
+        let is_forced =
+            is_cold && (forcing::is_first_try(&self.view) || others().any(|it| it.gossip.is_forced));
         let begins_epoch = is_forced || is_cold && self.view.history.is_ahead_of(&self.view.chain);
         self.view.may_trail_a_snapshot = begins_epoch && !self.reach_snapshots(now_us);
         self.view.unheld = is_forced.then(|| self.find_unheld(now_us)).flatten();
@@ -82,7 +83,7 @@ impl Primary {
                 && others.clone().all(|it| it.gossip.has_workers)
                 && self.has_workers(now_us)
                 && !view.may_trail_a_snapshot
-                && survivors::awaited(now_us, view) == Replicas::NONE
+                && forcing::awaited(now_us, view) == Replicas::NONE
                 && self.feed.snapshot() >= self.snapshot_needed()
         };
         let Some(index) = view.unheld.filter(is_settled) else {

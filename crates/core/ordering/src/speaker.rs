@@ -18,7 +18,7 @@ use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::chain::Chain;
 use crate::primary::{Primary, Role};
-use crate::{outage, survivors};
+use crate::{forcing, outage};
 use tidewater_dag::quorum::Ballot;
 
 /// Sizes are counted in steps of this many bytes.
@@ -184,7 +184,7 @@ impl Primary {
         }
         Gossip {
             digest: link.digest,
-            echoes: survivors::echoes(now_us, view),
+            echoes: view.peers.echoes(now_us),
             committed: self.speaker.committed,
             suspects: news.suspects,
             promising: news.promising,
@@ -197,7 +197,7 @@ impl Primary {
             snapshot: self.feed.snapshot(),
             has_archive_gap: self.feed.has_archive_gap(&view.chain),
             base: self.dropped(),
-            is_forced: self.election.is_forced() && !survivors::awaits_a_later_history(now_us, view),
+            is_forced: forcing::is_first_try(view),
             has_executor: self.feed.reported().is_some(),
             blocked_ms: outage::seen_ms(now_us, view),
             executed: self.executed(),

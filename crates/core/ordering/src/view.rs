@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
-use tidewater_types::dag::{Anchor, Cut, Replicas, Standing, Start};
+use tidewater_types::dag::{Anchor, Cut, Standing, Start};
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
 use crate::commits::{Commits, SLACK_US, round_trip_us};
+use crate::forcing::Forcing;
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::load::Load;
@@ -56,10 +57,7 @@ pub struct View {
     pub unheld: Option<u64>,
     /// In a forced start or a restore: a snapshot in reach may be of an anchor that the chain lacks.
     pub may_trail_a_snapshot: bool,
-    /// See [`crate::survivors`].
-    pub survivors: Replicas,
-    /// Those that last greeted this process from a history which began after its own had ended.
-    pub later: Replicas,
+    pub(crate) forcing: Forcing,
     pub peers: Peers,
     pub trail: Trail,
     pub holdings: Holdings,
@@ -99,8 +97,7 @@ impl View {
             rules: OwnRules::default(),
             load: Load::new(layout.shards),
             history: History::default(),
-            survivors: Replicas::NONE,
-            later: Replicas::NONE,
+            forcing: Forcing::default(),
             unheld: None,
             may_trail_a_snapshot: false,
             layout,

@@ -33,8 +33,20 @@ pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
     let followers: Vec<FollowerId> = file.follower_ids().collect();
     rising("gateway", file.gateway_ids().map(|id| id.0).collect())?;
     rising("follower", followers.iter().map(|id| id.0).collect())?;
-    let epoch = file.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
-    Mistake::unless(epoch <= Epoch::LAST, "restore.epoch", format!("the limit is {}", Epoch::LAST))?;
+    let limit = format!("the limit is {}", Epoch::LAST);
+    if let Some(restore) = &file.restore {
+        Mistake::unless(restore.epoch <= Epoch::LAST, "restore.epoch", &limit)?;
+        Mistake::unless(
+            restore.plan().is_some(),
+            "restore.backup",
+            "must be as `tidewater restore` wrote it",
+        )?;
+    }
+    if let Some(epoch) = &file.epoch {
+        Mistake::unless(epoch.number <= Epoch::LAST, "epoch.number", &limit)?;
+        let are_replicas = epoch.survivors.iter().all(|it| it.index() < REPLICAS);
+        Mistake::unless(are_replicas, "epoch.survivors", format!("must be from 0 to {}", REPLICAS - 1))?;
+    }
     for (index, it) in file.gateways.iter().enumerate() {
         gateway(index, it.home, it.follower.is_none_or(|id| followers.contains(&id)), &it.names)?;
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
-    Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, RelayId, ReplicaId, Shard, codec,
+    Digest, FollowerId, GatewayId, Micros, NodeId, PublicKey, RelayId, ReplicaId, Shard, codec,
 };
 
 use crate::toml_file::parse_toml;
@@ -51,7 +51,10 @@ pub struct ClusterFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<crate::Store>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub restore: Option<Restore>,
+    pub restore: Option<crate::Restore>,
+    /// It is later than any `restore`. Release 0.5.0 cannot read a file that has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<crate::NamedEpoch>,
     /// The oldest certificate that each node may show. See [`Self::admits`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub generations: BTreeMap<NodeName, u32>,
@@ -63,27 +66,6 @@ pub struct ClusterFile {
     pub followers: Vec<Follower>,
     #[serde(default, rename = "relay", skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<crate::Relay>,
-}
-
-/// The last restore that the operator began.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Restore {
-    pub epoch: Epoch,
-    /// The hash of the one backup that hosts may restore in that epoch. It ends in a dash and a random tag, so that two
-    /// restores that chose one epoch never link. [A time](Self::planned_ms) lies between. Released programs would refuse
-    /// another key.
-    pub backup: String,
-}
-
-impl Restore {
-    /// When it was planned, if by a clock that is not the replicas' own. Else 0.
-    pub fn planned_ms(&self) -> u64 {
-        match *Vec::from_iter(self.backup.split('-')) {
-            [_, time, _] => time.parse().unwrap_or(0),
-            _ => 0,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use tidewater_types::retention::Retention;
 use tidewater_types::{FollowerId, GatewayId, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::{
-    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Relay, RelayHost, Replica,
-    Restore, VERSION, Worker, check, keys, read_toml,
+    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NamedEpoch, NodeName, Relay,
+    RelayHost, Replica, Restore, VERSION, Worker, check, keys, read_toml,
 };
 
 /// How many followers or relays one node feeds while all is well.
@@ -132,7 +132,7 @@ impl HostList {
         folder: &Folder,
         mut next_port: impl FnMut(&str) -> Result<u16, String>,
     ) -> Result<ClusterFile, Error> {
-        let (genesis, first_shards, restore) = identity(folder)?;
+        let Identity { genesis, first_shards, restore, epoch } = Identity::of(folder)?;
         let mut address = |host: &str, admin: bool| {
             let shown = if admin && !self.open_admin { "127.0.0.1" } else { host };
             next_port(host)
@@ -151,6 +151,7 @@ impl HostList {
             certify_first: before.is_some_and(|before| before.certify_first),
             genesis,
             restore,
+            epoch,
             generations: Default::default(),
             history: self.history,
             store: self.store.clone(),
@@ -252,17 +253,25 @@ pub(crate) fn parents(place: usize) -> impl Iterator<Item = usize> {
     [parent, parent.map(|parent| parent ^ 1), cousin].into_iter().flatten()
 }
 
-/// A venue keeps its genesis keys even if their secret halves have been moved somewhere safer, and the
-/// record of its last restore.
-fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<u8>, Option<Restore>), Error> {
-    if folder.cluster_file().exists() {
-        return ClusterFile::load(&folder.cluster_file())
-            .map(|file| (file.genesis, file.first_shards.or(Some(file.shards)), file.restore));
+/// What no edit of the host list changes. A venue keeps its genesis keys even if their secret halves have been moved somewhere
+/// safer.
+struct Identity {
+    genesis: GenesisKeys,
+    first_shards: Option<u8>,
+    restore: Option<Restore>,
+    epoch: Option<NamedEpoch>,
+}
+
+impl Identity {
+    fn of(folder: &Folder) -> Result<Self, Error> {
+        if folder.cluster_file().exists() {
+            let ClusterFile { genesis, first_shards, shards, restore, epoch, .. } =
+                ClusterFile::load(&folder.cluster_file())?;
+            return Ok(Self { genesis, first_shards: first_shards.or(Some(shards)), restore, epoch });
+        }
+        let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
+        let genesis =
+            GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? };
+        Ok(Self { genesis, first_shards: None, restore: None, epoch: None })
     }
-    let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
-    Ok((
-        GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? },
-        None,
-        None,
-    ))
 }

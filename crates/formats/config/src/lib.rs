@@ -3,6 +3,7 @@
 mod address;
 mod check;
 pub mod durable;
+mod epochs;
 mod error;
 mod file;
 mod folder;
@@ -23,8 +24,9 @@ mod topology;
 
 pub use address::Address;
 pub use check::MAX_SHARDS;
+pub use epochs::{NamedEpoch, Restore};
 pub use error::Error;
-pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION, Worker};
+pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker};
 pub use folder::Folder;
 pub use hosts::{FollowerHost, GatewayHost, HostList, ReplicaHosts};
 pub use members::{Members, Outcast};

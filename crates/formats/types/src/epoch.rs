@@ -3,6 +3,9 @@
 //!
 //! A height is `epoch × 10^12 + number`. Numbers run on without a gap from one epoch to the next, so a
 //! venue that was restored to block 500 makes block 10,000,000,000,501 next.
+//!
+//! Machines of an epoch that was given up may still run, and nothing that they say tells them from the venue's. So the
+//! operator names the venue's history in the cluster file, as a [`Plan`], and a node enters no other.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -10,9 +13,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::LONGEST_LEAP_MS;
-use crate::dag::Anchor;
-use crate::{Height, NodeId, QUORUM, REPLICAS, UnixMillis};
+use crate::dag::{Anchor, Replicas};
+use crate::{Height, NodeId, UnixMillis};
 
 /// Three centuries of blocks, at a hundred a second.
 const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -125,82 +127,54 @@ impl Anchor {
     }
 }
 
-/// Where a node stands in the venue's history. Nodes link only within one epoch.
+/// Where a node stands in the venue's history. Nodes link only within one epoch of one plan.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     pub epoch: Epoch,
-    /// The tag of the last restore, or 0.
-    pub backup: u32,
-    /// The node's data is good from this epoch on. It is lower than `epoch` if the node took part in a
-    /// forced start, and so holds nothing that the start discarded.
+    /// The [`Plan::id`] of the last restore or forced start, or 0.
+    pub plan: u32,
+    /// The node's data is good from this epoch on. It is lower than `epoch` if the node has survived into a forced start.
     pub since: Epoch,
     /// A block of the epoch is known to be committed. For epoch 0, the venue is known to have traded.
     pub begun: bool,
     /// See [`EpochTag`].
     pub tag: u32,
-    /// Only in a greeting: the node's replica is committing with a quorum just now, or a relay is getting blocks. A machine
-    /// that boots from a history which was given up cannot say that, however high its epoch is.
+    /// Only in a greeting: the node's replica is committing with a quorum just now, or a relay is getting blocks.
     pub is_live: bool,
-    /// When the epoch began. 0 if that is not known, in epoch 0, and in release 0.4.0's greetings. Later ones have it at their end.
-    #[borsh(skip)]
-    pub began: UnixMillis,
 }
 
-/// What speaks for the history that a node is in, against a higher epoch. Numbers do not show which of two histories the
-/// operator gave up: it is the one that began before the other had its last commit.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Stake {
-    /// See [`Lineage::is_live`].
-    pub is_live: bool,
-    /// The history is known to have been going on at this time.
-    pub until: UnixMillis,
-    /// That time has yet to come, so it shows only that the clocks were wrong.
-    pub is_misdated: bool,
+/// The history that the cluster file names as the venue's. That of a venue which was never restored or forced is all zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    pub epoch: Epoch,
+    /// Drawn at random, so that two plans for one epoch never link.
+    pub id: u32,
+    /// See [`EpochTag`]. Only a history that was written down after it had begun has one here.
+    pub tag: u32,
+    /// What the operator's clock read, unless that is the replicas' own. Else 0.
+    pub planned_ms: UnixMillis,
+    /// Of a forced start: the replicas whose data it goes on from.
+    pub survivors: Replicas,
+    /// The venue is in no later epoch. Releases up to 0.5.0 forced a start with no plan, and kept the `id`.
+    pub is_exact: bool,
 }
 
-impl Stake {
-    /// Of a node that greets as `mine`. Only a primary knows the time of a commit.
-    pub fn new(mine: Lineage, committed: UnixMillis, wall_ms: UnixMillis) -> Self {
-        let until = mine.began.max(committed);
-        // Its own clock may be the wrong one, so a node with commits to lose asks for a wide margin.
-        let margin_ms = if committed == 0 { 0 } else { LONGEST_LEAP_MS };
-        Self { is_live: mine.is_live, until, is_misdated: until > wall_ms + margin_ms }
+impl Plan {
+    /// Where a node stands that brings no data into this history.
+    pub fn lineage(self) -> Lineage {
+        Lineage { epoch: self.epoch, plan: self.id, since: self.epoch, tag: self.tag, ..Lineage::default() }
     }
 
-    /// Whether it gives way to a history that is going on.
-    pub fn yields_to(self, theirs: Lineage) -> bool {
-        !self.is_live && (theirs.began >= self.until || theirs.began == 0 || self.is_misdated)
-    }
-}
-
-/// The epoch from which each replica has last greeted this node.
-#[derive(Clone, Default)]
-pub struct Greetings([Option<EpochTag>; REPLICAS]);
-
-impl Greetings {
-    /// Notes a greeting, and returns it as live only if `me` may follow it. Four replicas of a stopped history that is known
-    /// to be the later one will do for a primary, since they may need it for a cold start.
-    ///
-    /// Where dates cannot decide, the number of replicas does. A primary with a past leaves it for an undated history only if
-    /// that has all the others, as a restore does. And no date keeps a node in a history that has no replica left.
-    pub fn weigh(&mut self, me: NodeId, peer: NodeId, theirs: Lineage, stake: Stake) -> Lineage {
-        if let NodeId::Primary(replica) | NodeId::Executor(replica) = peer {
-            self.0[replica.index()] = theirs.begun.then(|| theirs.epoch_tag());
-        }
-        let replicas = self.0.iter().filter(|&&it| it == Some(theirs.epoch_tag())).count();
-        let is_needed = matches!(me, NodeId::Primary(_)) && replicas >= QUORUM && theirs.began >= stake.until;
-        let may_be_strays = matches!(me, NodeId::Primary(_))
-            && theirs.began == 0
-            && stake.until > 0
-            && replicas < REPLICAS - 1;
-        let yields = stake.yields_to(theirs) && !may_be_strays || replicas == REPLICAS;
-        Lineage { is_live: (theirs.is_live || is_needed) && yields, ..theirs }
+    /// Whether a node that stands there may be of the venue.
+    pub fn admits(self, theirs: Lineage) -> bool {
+        let is_unplanned = !self.is_exact && theirs.plan == self.id && theirs.epoch > self.epoch;
+        self.lineage().is_with(theirs) || is_unplanned
     }
 }
 
 impl Lineage {
     pub fn is_with(self, other: Self) -> bool {
-        (self.epoch, self.backup) == (other.epoch, other.backup)
+        (self.epoch, self.plan) == (other.epoch, other.plan)
             && !self.epoch_tag().is_rival_of(other.epoch_tag())
     }
 
@@ -208,51 +182,43 @@ impl Lineage {
         EpochTag { epoch: self.epoch, tag: self.tag }
     }
 
-    /// What a primary's becomes once it knows of a commit of that history, made at `time`. `None` if it belongs to a rival.
-    pub fn after_commit(self, commit @ EpochTag { epoch, tag }: EpochTag, time: UnixMillis) -> Option<Self> {
-        match epoch.cmp(&self.epoch) {
-            _ if commit.is_rival_of(self.epoch_tag()) => None,
-            Ordering::Less => Some(self),
-            Ordering::Equal => Some(Self { begun: true, tag: self.tag.max(tag), ..self }.dated(time)),
-            Ordering::Greater => Some(Self { epoch, begun: true, tag, began: time, ..self }),
-        }
-    }
-
-    /// The first date stands, or a history would seem the later for having run again.
-    fn dated(self, began: UnixMillis) -> Self {
-        if self.began == 0 && self.epoch > Epoch(0) { Self { began, ..self } } else { self }
-    }
-
     /// Whether the venue is known to have a past.
     pub fn is_born(self) -> bool {
         self.begun || self.epoch > Epoch(0)
     }
 
-    /// Whether a primary whose newest vote is in `voted` has helped to begin `theirs`, and has yet to see the
-    /// commit. It keeps its data, since it may be one of only four that hold the epoch's first block.
-    pub fn has_voted_for(self, voted: EpochTag, theirs: Self) -> bool {
-        let is_in_its_vote = theirs.epoch <= voted.epoch && !voted.is_rival_of(theirs.epoch_tag());
-        theirs.begun && theirs.backup == self.backup && self.epoch < theirs.epoch && is_in_its_vote
+    /// Whether this is a survivor of a forced start that has made no block yet, as far as it knows.
+    pub fn is_forcing(self) -> bool {
+        self.since < self.epoch && !self.begun
     }
 
-    /// How a node greets to link in this epoch without entering it. It has no data that is good there.
-    pub fn as_visitor(self) -> Self {
-        Self { since: Epoch(u16::MAX), begun: false, is_live: false, ..self }
+    /// Where `me` stands once it has read `plan`. A node with a past stays where it is until that history has begun, so a plan
+    /// which is never carried out takes no data away. A gateway or a relay has none to lose, and stops serving at once.
+    pub fn under(self, plan: Plan, me: NodeId, has_data: bool) -> Self {
+        let is_new = !self.is_born() && !has_data;
+        let is_overruled =
+            matches!(me, NodeId::Gateway(_) | NodeId::Relay(_)) && plan.is_exact && plan.epoch > self.epoch;
+        if plan.epoch > Epoch(0) && (is_new || is_overruled) { plan.lineage() } else { self }
     }
 
-    /// How a replica greets. One that cannot vouch for its epoch does not say that it has begun, so nobody follows it there, nor
-    /// counts it among the four. That the venue has traded is true in any history.
-    pub fn as_greeting(self, is_live: bool, vouches: bool) -> Self {
-        Self { is_live, begun: self.begun && (vouches || self.epoch == Epoch(0)), ..self }
+    /// What a survivor's becomes when the operator carries out the forced start of `plan` on its host.
+    pub fn surviving_into(self, plan: Plan) -> Self {
+        Self { since: if self.begun { self.epoch } else { self.since }, ..plan.lineage() }
     }
 
-    /// What a node's becomes when it joins `theirs`. Its data is good only if it was there already.
-    pub fn joining(self, theirs: Self) -> Self {
-        if self.is_with(theirs) { self } else { Self { since: theirs.epoch, is_live: false, ..theirs } }
+    /// What a primary's becomes once it knows of a commit of that history. `None` if it belongs to a rival.
+    pub fn after_commit(self, commit @ EpochTag { epoch, tag }: EpochTag) -> Option<Self> {
+        match epoch.cmp(&self.epoch) {
+            _ if commit.is_rival_of(self.epoch_tag()) => None,
+            Ordering::Less => Some(self),
+            Ordering::Equal => Some(Self { begun: true, tag: self.tag.max(tag), ..self }),
+            // An earlier release began it, with no plan.
+            Ordering::Greater => Some(Self { epoch, begun: true, tag, ..self }),
+        }
     }
 
-    /// What `me` becomes on hearing of `theirs` from `peer`.
-    pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
+    /// What `me` becomes on hearing of `theirs` from `peer`. If that is in another epoch, it must start afresh.
+    pub fn after_hearing(self, plan: Plan, me: NodeId, peer: NodeId, theirs: Self) -> Self {
         // A gateway's key may be stolen, and a follower knows only what it was told. Most relays hear only relays.
         if peer.replica().is_none() && !matches!((me, peer), (NodeId::Relay(_), NodeId::Relay(_))) {
             return self;
@@ -260,25 +226,20 @@ impl Lineage {
         if self.is_with(theirs) {
             // A primary's own commits will say whose its chain is.
             let tag = if matches!(me, NodeId::Primary(_)) { self.tag } else { self.tag.max(theirs.tag) };
-            return Self { begun: self.begun || theirs.begun, tag, ..self }.dated(if tag == theirs.tag {
-                theirs.began
-            } else {
-                0
-            });
+            return Self { begun: self.begun || theirs.begun, tag, ..self };
         }
-        let afresh = self.joining(theirs);
+        let afresh = Self { since: theirs.epoch, is_live: false, ..theirs };
         match (me, peer) {
-            _ if theirs.epoch <= self.epoch || theirs == theirs.as_visitor() => self,
+            // With such a `since`, a node of 0.5.0 says that it is only looking at that epoch.
+            _ if theirs.epoch <= self.epoch || theirs.since > theirs.epoch => self,
             // A worker goes where its primary goes, and keeps its data if that kept its own.
             (NodeId::Worker(own, _), NodeId::Primary(replica)) if own == replica => {
                 if theirs.since <= self.epoch { Self { since: self.since, ..afresh } } else { afresh }
             }
-            (NodeId::Primary(_), NodeId::Primary(_))
-            | (NodeId::Gateway(_) | NodeId::Follower(_) | NodeId::Relay(_), _)
-                if theirs.begun && theirs.is_live =>
-            {
-                afresh
-            }
+            (NodeId::Worker(..) | NodeId::Executor(_), _) => self,
+            _ if !theirs.begun || !plan.admits(theirs) => self,
+            // Nobody has vouched for a start that an earlier release forced. Only a node with no past may follow one, if it trades.
+            _ if theirs.epoch == plan.epoch || theirs.is_live && !self.begun => afresh,
             _ => self,
         }
     }

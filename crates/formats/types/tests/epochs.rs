@@ -1,5 +1,5 @@
-use tidewater_types::epoch::{Greetings, Lineage, Stake};
-use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId};
+use tidewater_types::epoch::{Lineage, Plan};
+use tidewater_types::{Epoch, FollowerId, GatewayId, Height, NodeId, ReplicaId, Shard};
 
 #[test]
 fn numbers_run_on_through_an_epoch_and_heights_are_never_used_again() {
@@ -25,52 +25,82 @@ fn a_distance_spans_epochs() {
     }
 }
 
-/// Whether `me`, whose last commit was at 3,000, follows a higher epoch from which so many replicas greet it.
-fn follows(me: NodeId, mine: Lineage, replicas: u8, (began, is_live): (u64, bool)) -> bool {
-    let (theirs, mut greetings) = (Lineage { epoch: Epoch(2), began, is_live, ..mine }, Greetings::default());
-    (7 - replicas..7).map(|it| NodeId::Primary(ReplicaId(it))).any(|peer| {
-        let weighed = greetings.weigh(me, peer, theirs, Stake::new(mine, 3_000, 4_000));
-        mine.after_hearing(me, peer, weighed).epoch == theirs.epoch
-    })
+const PRIMARY: NodeId = NodeId::Primary(ReplicaId(0));
+const PEER: NodeId = NodeId::Primary(ReplicaId(1));
+const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
+const FOLLOWER: NodeId = NodeId::Follower(FollowerId(0));
+
+fn forced(epoch: u16, id: u32) -> Plan {
+    Plan { epoch: Epoch(epoch), id, is_exact: true, ..Plan::default() }
 }
 
-const ME: NodeId = NodeId::Primary(ReplicaId(0));
+fn trading(epoch: u16, plan: u32) -> Lineage {
+    Lineage { epoch: Epoch(epoch), plan, begun: true, is_live: true, ..Lineage::default() }
+}
 
-fn stopped() -> Lineage {
-    Lineage { epoch: Epoch(1), begun: true, began: 2_000, ..Lineage::default() }
+fn follows(me: NodeId, mine: Lineage, plan: Plan, theirs: Lineage) -> bool {
+    mine.after_hearing(plan, me, PEER, theirs).is_with(theirs)
 }
 
 #[test]
-fn a_history_that_has_no_date_takes_a_stopped_primary_only_with_six_replicas_that_trade() {
-    for replicas in 1..=6 {
-        assert!(
-            !follows(ME, stopped(), replicas, (1_000, true)) && !follows(ME, stopped(), replicas, (0, false))
-        );
-        assert!(!follows(ME, Lineage { is_live: true, ..stopped() }, replicas, (0, true)));
-        assert!(follows(ME, stopped(), replicas, (3_500, true)));
-        assert_eq!(follows(ME, stopped(), replicas, (0, true)), replicas == 6, "with {replicas}");
+fn a_node_enters_the_history_of_its_cluster_file_once_that_has_begun_and_no_other() {
+    let (plan, venue) = (forced(2, 7), trading(2, 7));
+    for (me, mine) in [PRIMARY, GATEWAY, FOLLOWER]
+        .into_iter()
+        .flat_map(|me| [(me, trading(0, 0)), (me, Lineage::default())])
+    {
+        assert!(follows(me, mine, plan, Lineage { is_live: false, ..venue }), "{me}");
+        assert!(!follows(me, mine, plan, Lineage { begun: false, ..venue }), "{me}");
+        for stray in [trading(1, 6), trading(2, 8), trading(3, 7), trading(10, 9)] {
+            assert!(!follows(me, mine, plan, stray), "{me} follows {stray:?}");
+        }
+        assert_eq!(mine.after_hearing(plan, me, GATEWAY, venue), mine);
     }
 }
 
-/// Its greetings have no date, so nothing tells six of its strays from a restore that this replica missed.
 #[test]
-#[should_panic(expected = "known issue: it follows them")]
-fn known_issue_a_stopped_venue_follows_no_six_strays_that_trade_on_the_last_release() {
-    assert!(!follows(ME, stopped(), 6, (0, true)), "known issue: it follows them");
-}
-
-#[test]
-fn a_gateway_leaves_a_later_date_only_for_a_history_that_trades_and_has_every_replica() {
-    let gateway = NodeId::Gateway(GatewayId(0));
-    for replicas in 1..=7 {
-        assert_eq!(follows(gateway, stopped(), replicas, (1_000, true)), replicas == 7, "with {replicas}");
-        assert!(!follows(gateway, stopped(), replicas, (1_000, false)));
+fn an_old_cluster_file_takes_no_node_back() {
+    for me in [PRIMARY, GATEWAY, FOLLOWER] {
+        assert!(!follows(me, trading(2, 7), forced(1, 6), trading(1, 6)));
+        assert_eq!(trading(2, 7).under(forced(1, 6), me, false), trading(2, 7));
     }
 }
 
-/// Nothing tells them from five strays (`journal/bugs/ordering/four-undated-strays-took-over.md`).
 #[test]
-#[should_panic(expected = "known issue: it waits")]
-fn known_issue_a_replica_follows_a_start_that_five_forced_on_the_last_release() {
-    assert!(follows(ME, stopped(), 5, (0, true)), "known issue: it waits");
+fn only_a_node_with_no_past_follows_a_start_that_an_earlier_release_forced_and_only_while_that_trades() {
+    let (plan, unplanned) = (Plan::default(), trading(1, 0));
+    for me in [PRIMARY, GATEWAY, FOLLOWER] {
+        assert!(follows(me, Lineage::default(), plan, unplanned));
+        assert!(!follows(me, Lineage::default(), plan, Lineage { is_live: false, ..unplanned }));
+        assert!(!follows(me, trading(0, 0), plan, unplanned));
+        // Once `finalize` has written it down.
+        assert!(follows(me, trading(0, 0), forced(1, 0), unplanned));
+    }
+}
+
+#[test]
+fn a_plan_moves_at_once_only_the_nodes_that_have_nothing_to_lose() {
+    let (plan, old) = (forced(1, 7), trading(0, 0));
+    assert_eq!(old.under(plan, GATEWAY, false), plan.lineage());
+    assert_eq!(Lineage::default().under(plan, PRIMARY, false), plan.lineage());
+    for me in [PRIMARY, FOLLOWER] {
+        assert_eq!(old.under(plan, me, false), old);
+        assert_eq!(Lineage::default().under(plan, me, true), Lineage::default());
+    }
+}
+
+#[test]
+fn a_worker_keeps_its_data_only_if_its_own_primary_survives() {
+    let (plan, worker, old) = (forced(3, 7), NodeId::Worker(ReplicaId(0), Shard(0)), trading(2, 6));
+    let since = |primary, theirs| old.after_hearing(plan, worker, primary, theirs).since;
+    assert!(since(PRIMARY, old.surviving_into(plan)) <= old.epoch);
+    assert_eq!(since(PRIMARY, plan.lineage()), plan.epoch);
+    assert_eq!(old.after_hearing(plan, worker, PEER, trading(3, 7)), old);
+}
+
+#[test]
+fn a_survivor_of_a_plan_that_never_began_has_the_data_that_it_had_before() {
+    let once = trading(2, 6).surviving_into(forced(3, 7));
+    assert_eq!(once.surviving_into(forced(4, 8)).since, Epoch(2));
+    assert_eq!(Lineage { begun: true, ..once }.surviving_into(forced(4, 8)).since, Epoch(3));
 }

@@ -111,7 +111,7 @@ impl Admission {
             has_new_members: false,
             mine,
             required: Rules::UNPROVEN,
-            restored: cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default(),
+            restored: cluster.plan().epoch,
             versions: Versions::at_first(),
             started_us: now_us,
             newest,

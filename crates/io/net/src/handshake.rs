@@ -53,12 +53,11 @@ impl Hello {
     }
 }
 
-/// What releases after 0.4.0 add to their greetings, and earlier ones pass over. The stand-in for the next has one more.
-struct LaterFields(Hello);
+/// What later releases add to their greetings, and this one passes over. The stand-in for the next has such a field.
+struct LaterFields;
 
 impl BorshSerialize for LaterFields {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0.from.lineage.began.serialize(writer)?;
         if release::plays_next() { release::version().serialize(writer) } else { Ok(()) }
     }
 }
@@ -257,7 +256,7 @@ impl Handshakes {
         now_us: Micros,
     ) -> io::Result<()> {
         if let Some((_, hello)) = &dialled {
-            append_frame(stream.outbound(), &(hello, None::<Members>, LaterFields(*hello)));
+            append_frame(stream.outbound(), &(hello, None::<Members>, LaterFields));
         }
         let entry = self.greetings.vacant_entry();
         registry.register(&mut stream, Owner::Handshake(entry.key()).token(), BOTH_WAYS)?;
@@ -327,7 +326,7 @@ impl Handshake {
                     .as_ref()
                     .is_ok_and(|it| matches!(it.from.node, NodeId::Follower(_) | NodeId::Relay(_)));
             let members = is_fed.then(|| admission.newest_members());
-            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members, LaterFields(mine)));
+            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members, LaterFields));
             self.stream.flush()?;
         }
         let theirs = theirs?;
@@ -335,7 +334,7 @@ impl Handshake {
         match (refusal, theirs.refusal.filter(|_| self.dialled.is_some())) {
             (Some(Refusal::OtherEpoch), _) => {
                 let (epoch, own) = (theirs.from.lineage.epoch, mine.from.lineage.epoch);
-                let other = if epoch == own { " of another restore" } else { "" };
+                let other = if epoch == own { " of another restore or forced start" } else { "" };
                 return Err(io::Error::other(format!(
                     "{peer} is in epoch {epoch}{other}, and this node in {own}"
                 )));
@@ -370,11 +369,7 @@ impl Handshake {
             Err(error) if !Versions::can_read(frame) => return Err(error),
             version => version,
         };
-        let rest = &mut &frame[..];
-        let (mut theirs, members) = <(Hello, _)>::deserialize(rest)?;
-        if !rest.is_empty() {
-            theirs.from.lineage.began = BorshDeserialize::deserialize(rest)?;
-        }
+        let (mut theirs, members) = <(Hello, _)>::deserialize(&mut &frame[..])?;
         let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
             return Err(io::Error::other(format!(

@@ -87,21 +87,14 @@ fn of_two_live_processes_under_one_name_the_younger_is_expelled() {
 fn nodes_of_different_epochs_hear_of_each_other_and_do_not_link() {
     let venue = Venue::new(false);
     let (mut a, mut b) = (venue.start(A), venue.start(B));
-    let restored = Lineage {
-        epoch: Epoch(10),
-        backup: 7,
-        since: Epoch(10),
-        begun: true,
-        tag: 1,
-        is_live: false,
-        began: 5,
-    };
+    let restored =
+        Lineage { epoch: Epoch(10), plan: 7, since: Epoch(10), begun: true, tag: 1, is_live: false };
     a.net.set_lineage(restored);
     b.command(Dial(A));
     while !b.net.take_news().contains(&News::Lineage(A, restored)) {
         expect_silence(&mut [&mut a, &mut b]);
     }
-    b.net.set_lineage(Lineage { backup: 8, ..restored });
+    b.net.set_lineage(Lineage { plan: 8, ..restored });
     expect_silence(&mut [&mut a, &mut b]);
     b.net.set_lineage(restored);
     assert_eq!(next_events(1, &mut [&mut a, &mut b]), [up(B)]);
@@ -235,15 +228,7 @@ fn a_host_that_missed_the_undoing_of_an_upgrade_stops_nobody_and_hears_of_the_re
     });
     assert!(matches!(verdict, News::Refused(_)), "{verdict:?}");
 
-    let lineage = Lineage {
-        epoch: Epoch(10),
-        backup: 7,
-        since: Epoch(10),
-        begun: true,
-        tag: 1,
-        is_live: true,
-        began: 5,
-    };
+    let lineage = Lineage { epoch: Epoch(10), plan: 7, since: Epoch(10), begun: true, tag: 1, is_live: true };
     restored.net.set_lineage(lineage);
     first_news(&mut [&mut absent, &mut restored], |it| *it == News::Lineage(B, lineage));
     assert_eq!(absent.seen, []);

@@ -2,6 +2,7 @@
 
 mod builds;
 mod certificates;
+mod epochs;
 mod finances;
 mod hashes;
 mod load;

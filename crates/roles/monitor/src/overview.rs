@@ -208,6 +208,7 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     }
     let others = wrong_clocks(now).into_iter().filter(|(node, _)| !steers_the_clock(*node));
     warnings.extend(others.map(|(node, fault)| format!("{} {fault}.", node.0)));
+    warnings.extend(crate::epochs::warning(cluster.plan(), now));
     warnings.extend(incomplete_past(cluster, now));
     warnings.extend(crate::certificates::warnings(now));
     let slow: BTreeSet<_> =

@@ -4,14 +4,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
-use tidewater_types::epoch::EpochTag;
 use tidewater_types::machine::Metric;
-use tidewater_types::{Epoch, NodeId, QUORUM, UnixMillis};
+use tidewater_types::{NodeId, UnixMillis};
 
 const LONGEST_SPAN: Duration = Duration::from_secs(10);
-/// The metrics that are of a process, whatever history it is in.
-const OF_THE_PROCESS: [&str; 6] =
-    ["build", "epoch", "epoch_tag", "members_digest", "shards_wanted", "wall_clock_seconds"];
 
 /// What every node said at about one time.
 #[derive(Clone, Debug)]
@@ -46,35 +42,8 @@ impl Sample {
                 Err(error) => drop(sample.silent.insert(node, format!("{error:#}"))),
             }
         }
-        sample.disregard_strays();
+        sample.disregard_strays(cluster.plan());
         sample
-    }
-
-    /// A machine of a restore or forced start that was given up may boot, and says nothing true of the venue. The venue's history is
-    /// that in which four primaries are caught up. If there is none, any of them may hold the only copy, and all are shown.
-    pub fn disregard_strays(&mut self) {
-        let caught_up = self.reports.values().filter(|it| status::metric(it, "caught_up") == Some(1.0));
-        let histories = Vec::from_iter(
-            caught_up.filter(|it| matches!(it.node.0, NodeId::Primary(_))).filter_map(history_of),
-        );
-        let has_a_quorum =
-            |&history: &EpochTag| histories.iter().filter(|&&it| is_within(it, history)).count() >= QUORUM;
-        // One that shows its tag tells rivals apart.
-        let Some(venues) = histories.iter().copied().filter(has_a_quorum).max() else { return };
-        for report in self.reports.values_mut() {
-            if let Some(its) = history_of(report).filter(|&it| !is_within(it, venues)) {
-                let status = &mut report.status;
-                status.metrics.retain(|it| OF_THE_PROCESS.contains(&&*it.name));
-                status.hashes.clear();
-                status.holders.clear();
-                status.waiting_for.get_or_insert_with(|| {
-                    format!(
-                        "the replicas' history, of epoch {}. It is in another, of epoch {}",
-                        venues.epoch, its.epoch
-                    )
-                });
-            }
-        }
     }
 
     /// The newest block that any of the venue's replicas knows of.
@@ -126,16 +95,6 @@ impl Sample {
         let span = self.taken.duration_since(before.taken);
         (!span.is_zero() && span <= LONGEST_SPAN).then(|| amount / span.as_secs_f64())
     }
-}
-
-/// Release 0.4.0 shows no tag.
-fn history_of(report: &Report) -> Option<EpochTag> {
-    let epoch = Epoch(status::metric(report, "epoch")? as u16);
-    Some(EpochTag { epoch, tag: status::metric(report, "epoch_tag").unwrap_or(0.0) as u32 })
-}
-
-fn is_within(nodes: EpochTag, history: EpochTag) -> bool {
-    nodes.epoch == history.epoch && !nodes.is_rival_of(history)
 }
 
 pub(crate) fn label<'a>(metric: &'a Metric, key: &str) -> Option<&'a str> {

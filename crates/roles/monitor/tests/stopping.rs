@@ -5,7 +5,8 @@ use std::time::Instant;
 use tidewater_cluster::Report;
 use tidewater_config::{ClusterFile, Folder, HostList, NodeName};
 use tidewater_monitor::{Clearance, Overview, Sample};
-use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard};
+use tidewater_types::epoch::Plan;
+use tidewater_types::{Epoch, GatewayId, NodeId, ReplicaId, Shard};
 
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(3));
 
@@ -113,11 +114,13 @@ fn a_store_that_is_silent_is_warned_of_before_any_request_fails() {
 }
 
 /// The first `count` primaries are in one history, at block 900 and under rules 5. The others are in another, at 200 and under rules 4.
+/// The cluster file names the history of the `planned` epoch.
 fn two_histories(
     count: u8,
     first: (u32, u32),
     second: (u32, u32),
     second_trades: bool,
+    planned: u16,
 ) -> (ClusterFile, Sample) {
     let (cluster, mut now) = venue();
     for replica in ReplicaId::all() {
@@ -132,14 +135,14 @@ fn two_histories(
             status.add(name, &[], value.into());
         }
     }
-    now.disregard_strays();
+    now.disregard_strays(Plan { epoch: Epoch(planned), ..Plan::default() });
     (cluster, now)
 }
 
 #[test]
 fn machines_of_a_history_that_was_given_up_say_nothing_of_the_venues_height_or_rules() {
     for (strays, theirs, ours) in [(1, (10, 7), (0, 0)), (3, (10, 7), (10, 8))] {
-        let (cluster, now) = two_histories(strays, theirs, ours, true);
+        let (cluster, now) = two_histories(strays, theirs, ours, true, ours.0 as u16);
         assert_eq!(now.committed_height(), Some(200));
         let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
         assert_eq!((upgrade.rules, upgrade.required_rules, upgrade.newest_rules), (4, 4, 5));
@@ -149,14 +152,12 @@ fn machines_of_a_history_that_was_given_up_say_nothing_of_the_venues_height_or_r
 /// The four may be empty, or old.
 #[test]
 fn three_survivors_are_not_taken_for_strays_beside_four_that_do_not_trade() {
-    assert_eq!(two_histories(3, (10, 7), (0, 0), false).1.committed_height(), Some(900));
+    assert_eq!(two_histories(3, (10, 7), (0, 0), false, 10).1.committed_height(), Some(900));
 }
 
-/// The price of the test above.
 #[test]
-#[should_panic(expected = "known issue: it gives the stray's rules")]
-fn known_issue_a_stray_says_nothing_of_a_stopped_venues_rules() {
-    let (cluster, now) = two_histories(1, (10, 7), (0, 0), false);
+fn a_stray_says_nothing_of_a_stopped_venues_rules() {
+    let (cluster, now) = two_histories(1, (10, 7), (0, 0), false, 0);
     let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
-    assert_eq!(upgrade.rules, 4, "known issue: it gives the stray's rules");
+    assert_eq!(upgrade.rules, 4);
 }

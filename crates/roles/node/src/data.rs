@@ -70,6 +70,10 @@ impl Data {
         Ok(())
     }
 
+    pub(crate) fn is_empty(&self) -> Result<bool> {
+        Ok(contents(&self.path).with_context(|| self.unreadable())?.is_empty())
+    }
+
     fn unreadable(&self) -> String {
         format!("cannot read {}", self.path.display())
     }
@@ -89,7 +93,7 @@ impl Data {
     /// Makes the folder fit `lineage`: data that the epoch may have discarded is moved out of the way.
     pub(crate) fn enter(&self, lineage: Lineage) -> Result<()> {
         let held = self::lineage(&self.path)?;
-        if held.epoch < lineage.since || held.backup != lineage.backup {
+        if held.epoch < lineage.since || held.epoch == lineage.epoch && held.plan != lineage.plan {
             self.discard()?;
         }
         self.mark(lineage)
@@ -98,7 +102,7 @@ impl Data {
     pub(crate) fn mark(&self, lineage: Lineage) -> Result<()> {
         let mark = || {
             File::create(self.path.join(&self.owner))?;
-            set_name(&self.path, EPOCH_PREFIX, &format!("{}-{:08x}", lineage.epoch, lineage.backup))?;
+            set_name(&self.path, EPOCH_PREFIX, &format!("{}-{:08x}", lineage.epoch, lineage.plan))?;
             self.folder.sync_all()
         };
         mark().with_context(|| format!("cannot mark {}", self.path.display()))
@@ -167,9 +171,9 @@ pub(crate) fn check_no_old_venue_runs(cluster: &ClusterFile, node: NodeId) -> Re
 /// What the marks in `folder` say of its data. A folder with no mark is of epoch 0.
 pub(crate) fn lineage(folder: &Path) -> io::Result<Lineage> {
     let parse = |text: String| {
-        let (epoch, backup) = text.split_once('-')?;
-        let (epoch, backup) = (Epoch(epoch.parse().ok()?), u32::from_str_radix(backup, 16).ok()?);
-        Some(Lineage { epoch, backup, since: epoch, ..Lineage::default() })
+        let (epoch, plan) = text.split_once('-')?;
+        let (epoch, plan) = (Epoch(epoch.parse().ok()?), u32::from_str_radix(plan, 16).ok()?);
+        Some(Lineage { epoch, plan, since: epoch, ..Lineage::default() })
     };
     Ok(get_name(folder, EPOCH_PREFIX)?.and_then(parse).unwrap_or_default())
 }

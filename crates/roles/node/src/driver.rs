@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
-use tidewater_types::epoch::Lineage;
+use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId, ReplicaId, release};
@@ -223,6 +223,7 @@ impl Driver {
             News::Refused(reason) => self.hint = Some(reason),
             News::Expelled(reason) => return Err(Stop::ForGood(reason).into()),
             News::ClusterFile(cluster) => {
+                self.epochs.follow_plan(cluster.plan())?;
                 self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) };
                 (self.members_digest, self.wanted_shards) =
                     (cluster.members_digest(), cluster.wanted_shards());
@@ -249,8 +250,8 @@ impl Driver {
         // Two that enter an epoch together stay linked, and do not greet again.
         self.greeted.retain(|&peer, _| !self.net.is_linked(peer));
         if let Some(waiting_for) = &mut status.waiting_for {
-            for hint in self.hint.clone().into_iter().chain(other_history(self.epochs.lineage, &self.greeted))
-            {
+            let stranger = other_history(self.epochs.lineage, self.epochs.plan, &self.greeted);
+            for hint in self.hint.clone().into_iter().chain(stranger) {
                 *waiting_for = format!("{waiting_for}. {hint}");
             }
         } else {
@@ -265,6 +266,8 @@ impl Driver {
         );
         status.add("epoch", &[], self.epochs.lineage.epoch.0.into());
         status.add("epoch_tag", &[], self.epochs.lineage.tag.into());
+        status.add("epoch_id", &[], self.epochs.lineage.plan.into());
+        status.add("epoch_planned", &[], self.epochs.plan.epoch.0.into());
         status.add("refused_links_total", &[], self.net.refused_links() as f64);
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
         status.add("members_digest", &[], self.members_digest.into());
@@ -286,16 +289,17 @@ impl Driver {
     }
 }
 
-fn other_history(mine: Lineage, greeted: &BTreeMap<NodeId, Lineage>) -> Option<String> {
+fn other_history(mine: Lineage, plan: Plan, greeted: &BTreeMap<NodeId, Lineage>) -> Option<String> {
     let (peer, theirs) = greeted.iter().find(|(_, theirs)| !mine.is_with(**theirs))?;
     let differs = match theirs.epoch == mine.epoch {
         true => " of another restore or forced start".to_owned(),
         false => format!(", and this node in {}", mine.epoch),
     };
     Some(format!(
-        "{peer} is in epoch {}{differs}. If that lasts, stop whichever is not of the venue's history, and move its data and \
-         marks folders away",
-        theirs.epoch
+        "{peer} is in epoch {}{differs}. A node enters only the epoch that its cluster file names, which here is {}. Give \
+         every host the present file. If a node then stays out of the venue's epoch, stop it, and move its data and marks \
+         folders away",
+        theirs.epoch, plan.epoch
     ))
 }
 
@@ -309,8 +313,8 @@ mod tests {
     fn a_peer_is_called_a_stranger_only_by_its_last_greeting_and_the_present_epoch() {
         let [old, new] = [10, 11].map(|epoch| Lineage { epoch: Epoch(epoch), ..Lineage::default() });
         let greeted = |theirs| BTreeMap::from([(NodeId::Worker(ReplicaId(0), Shard(0)), theirs)]);
-        let advice = other_history(new, &greeted(old)).unwrap();
+        let advice = other_history(new, Plan::default(), &greeted(old)).unwrap();
         assert!(advice.starts_with("worker-0-0 is in epoch 10, and this node in 11."), "{advice}");
-        assert_eq!(other_history(new, &greeted(new)), None);
+        assert_eq!(other_history(new, Plan::default(), &greeted(new)), None);
     }
 }

@@ -1,7 +1,7 @@
-//! Keeps a process in the venue's present epoch.
+//! Keeps a process in the history that its cluster file names.
 //!
-//! A primary enters the epoch of its own commits. Any other node enters one on its peers' word, as
-//! [`Lineage::after_hearing`] says, and then starts afresh: nothing that it remembers may outlive its epoch.
+//! A node enters that history once a replica says that it has begun, as [`Lineage::after_hearing`] has it, and then starts afresh:
+//! nothing that it remembers may outlive its epoch.
 
 pub(crate) mod set_aside;
 
@@ -13,14 +13,13 @@ use std::time::Duration;
 use anyhow::Result;
 use tidewater_config::ClusterFile;
 use tidewater_feeds::Relay;
-use tidewater_net::{mono_us, now};
+use tidewater_net::mono_us;
 use tidewater_ordering::Primary;
-use tidewater_types::dag::Replicas;
-use tidewater_types::epoch::{EpochTag, Greetings, Lineage, Stake};
+use tidewater_types::epoch::{EpochTag, Lineage, Plan};
 use tidewater_types::seal::Rules;
-use tidewater_types::{NodeId, ReplicaId, UnixMillis};
+use tidewater_types::{Epoch, NodeId, ReplicaId};
 
-use crate::data::{self, Data};
+use crate::data::Data;
 use crate::driver::Driver;
 use crate::marks::Marks;
 use crate::shutdown::{Draining, Shutdown};
@@ -33,23 +32,14 @@ pub(crate) struct Epochs {
     marks: Marks,
     data: Arc<[Data]>,
     pub lineage: Lineage,
-    /// Of a primary's newest vote.
-    voted: EpochTag,
-    /// The time of a primary's newest commit.
-    committed: UnixMillis,
-    /// As a primary has marked them.
-    survivors: Replicas,
+    /// As the cluster file now says.
+    pub plan: Plan,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
     /// Likewise. See [`Lineage::is_live`].
     is_live: Arc<AtomicBool>,
-    /// Likewise. See [`Primary::vouches`]. Any other process does.
-    vouches: Arc<AtomicBool>,
-    greetings: Greetings,
     /// Other primaries' greetings that a primary has yet to hear of.
     unread: Vec<(ReplicaId, Lineage)>,
-    /// See [`Primary::visiting`].
-    visiting: Option<Lineage>,
 }
 
 impl Epochs {
@@ -58,13 +48,13 @@ impl Epochs {
         let marks = Marks::of(&cluster.folder, nodes[0]);
         let with_data = nodes.iter().filter(|node| !matches!(node, NodeId::Gateway(_) | NodeId::Relay(_)));
         let data: Arc<[Data]> = with_data.map(|&node| Data::lock(cluster, node)).collect::<Result<_>>()?;
-        let mut lineage = marks.lineage()?;
         data.iter().try_for_each(Data::check_rules).map_err(Stop::for_good)?;
-        for data in data.iter() {
-            data.check_owner().map_err(Stop::for_good)?;
-            // Data that was moved to a new machine has left its marks behind.
-            lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
-        }
+        data.iter().try_for_each(Data::check_owner).map_err(Stop::for_good)?;
+        let has_data =
+            data.iter().try_fold(false, |any, it| it.is_empty().map(|is_empty| any || !is_empty))?;
+        // What it takes from the file is not marked until that has begun, so a corrected file takes a gateway back.
+        let plan = cluster.plan();
+        let mut lineage = marks.lineage_with(&*data)?.under(plan, nodes[0], has_data);
         data.iter().try_for_each(|data| data.enter(lineage))?;
         // Its greeting then tells the others, so that a new machine among them begins no venue either.
         if matches!(nodes[0], NodeId::Primary(_))
@@ -75,7 +65,6 @@ impl Epochs {
             marks.set_lineage(lineage).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
         let (shared, is_live) = (Arc::new(Mutex::new(lineage)), Arc::<AtomicBool>::default());
-        let vouches = Arc::new(AtomicBool::new(!matches!(nodes[0], NodeId::Primary(_))));
         Ok(nodes
             .iter()
             .map(|&node| Self {
@@ -83,37 +72,25 @@ impl Epochs {
                 marks: marks.clone(),
                 data: data.clone(),
                 lineage,
-                voted: EpochTag::default(),
-                committed: 0,
-                survivors: Replicas::NONE,
+                plan,
                 shared: shared.clone(),
                 is_live: is_live.clone(),
-                vouches: vouches.clone(),
-                greetings: Greetings::default(),
                 unread: Vec::new(),
-                visiting: None,
             })
             .collect())
     }
 
     pub(crate) fn greeting(&self) -> Lineage {
-        let [is_live, vouches] = [&self.is_live, &self.vouches].map(|it| it.load(Ordering::Relaxed));
-        self.visiting.unwrap_or(self.lineage.as_greeting(is_live, vouches))
+        Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage }
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
-        if matches!(peer, NodeId::Primary(_)) && self.lineage.has_voted_for(self.voted, theirs) {
-            return self.follow_commits(theirs.epoch_tag(), theirs.began);
-        }
-        let mine = Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage };
-        let weighed =
-            self.greetings.weigh(self.node, peer, theirs, Stake::new(mine, self.committed, now().wall_ms));
-        let lineage = self.lineage.after_hearing(self.node, peer, weighed);
+        let lineage = self.lineage.after_hearing(self.plan, self.node, peer, theirs);
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
-            _ => return self.start_afresh(lineage, self.survivors),
+            _ => return self.start_afresh(lineage),
         }
         if let (NodeId::Primary(_), NodeId::Primary(replica)) = (self.node, peer) {
             self.unread.push((replica, theirs));
@@ -121,50 +98,45 @@ impl Epochs {
         Ok(())
     }
 
-    fn start_afresh(&self, lineage: Lineage, survivors: Replicas) -> Result<()> {
-        if matches!(self.node, NodeId::Primary(_)) && lineage.epoch != self.lineage.epoch {
+    /// Takes in a new cluster file, and fails likewise.
+    pub(crate) fn follow_plan(&mut self, plan: Plan) -> Result<()> {
+        self.plan = plan;
+        if !self.data.is_empty() {
+            return Ok(());
+        }
+        // A gateway or a relay may be here only by the file before. One whose marks cannot be read goes by what it remembers.
+        let lineage = self.marks.lineage().unwrap_or(self.lineage).under(plan, self.node, false);
+        if lineage.is_with(self.lineage) { Ok(()) } else { Err(Stop::Restart(lineage.epoch).into()) }
+    }
+
+    fn start_afresh(&self, lineage: Lineage) -> Result<()> {
+        if matches!(self.node, NodeId::Primary(_)) {
             // Indexes of the epoch that has ended say nothing of this one. Its disk is now empty.
             self.marks.set_stored(1)?;
         }
-        self.marks.change_survivors(self.survivors, survivors)?;
         self.marks.set_lineage(lineage)?;
         Err(Stop::Restart(lineage.epoch).into())
     }
 
-    /// Takes in what a primary's turn has changed, and tells it who has greeted it.
-    fn follow(&mut self, primary: &mut Primary) -> Result<()> {
-        let now = now();
-        for (peer, theirs) in self.unread.drain(..) {
-            primary.note_greeting(now, self.lineage, peer, theirs);
-        }
-        self.is_live.store(primary.is_live(now.mono_us), Ordering::Relaxed);
-        self.vouches.store(primary.vouches(), Ordering::Relaxed);
-        (self.voted, self.visiting) = (primary.voted_epoch(), primary.visiting());
-        self.committed = primary.committed_time();
-        self.mark_survivors(primary.survivors()).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-        match primary.found_history(now) {
-            Some((history, survivors)) => self.start_afresh(self.lineage.joining(history), survivors),
-            None => {
-                primary.epoch().map_or(Ok(()), |epoch| self.follow_commits(epoch, primary.date(now.mono_us)))
-            }
-        }
+    /// Tells a primary what has changed since its last turn. `has_traded` is the cluster file's word that the venue is not new.
+    fn inform(&mut self, primary: &mut Primary, has_traded: bool) {
+        let begun = self.lineage.begun || has_traded && self.lineage.epoch == Epoch(0);
+        primary.note_history(Lineage { begun, ..self.lineage }, self.plan);
+        self.unread.drain(..).for_each(|(peer, theirs)| primary.note_greeting(peer, theirs));
     }
 
-    /// A cold start does not wait for the sync.
-    fn mark_survivors(&mut self, survivors: Replicas) -> Result<()> {
-        let before = std::mem::replace(&mut self.survivors, survivors);
-        if before == survivors {
-            return Ok(());
-        }
-        self.marks.change_survivors(before, survivors)?;
-        let marks = self.marks.clone();
-        in_the_background(move || marks.sync())
+    /// Takes in what a primary's turn has changed.
+    fn follow(&mut self, primary: &Primary) -> Result<()> {
+        self.is_live.store(primary.is_live(mono_us()), Ordering::Relaxed);
+        primary.epoch().map_or(Ok(()), |commit| self.follow_commits(commit))
     }
 
     /// From now on an older release stops before it opens any file. The machine's thread does not wait for the disk.
     pub(crate) fn mark_rules(&self, rules: Rules) -> Result<()> {
         let data = self.data.clone();
-        in_the_background(move || data.iter().try_for_each(|it| it.mark_rules(rules)))
+        let mark = move || data.iter().try_for_each(|it| it.mark_rules(rules));
+        let warn = move || mark().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        Ok(thread::Builder::new().name("marks".to_owned()).spawn(warn).map(drop)?)
     }
 
     /// A node that cannot write its marks loses a safeguard, which is no reason to stop trading.
@@ -178,9 +150,9 @@ impl Epochs {
         *lock(&self.shared) = lineage;
     }
 
-    fn follow_commits(&mut self, commit: EpochTag, time: UnixMillis) -> Result<()> {
+    fn follow_commits(&mut self, commit: EpochTag) -> Result<()> {
         let (epoch, before) = (commit.epoch, self.lineage.epoch);
-        let lineage = self.lineage.after_commit(commit, time).ok_or_else(|| {
+        let lineage = self.lineage.after_commit(commit).ok_or_else(|| {
             Stop::ForGood(format!(
                 "this replica's log and its marks are of different histories of epoch {epoch}, so one was put here \
                  by hand. Move its data and marks folders away, and it will catch up"
@@ -195,17 +167,16 @@ impl Epochs {
     }
 }
 
-fn in_the_background(mark: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
-    let warn = move || mark().unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    Ok(thread::Builder::new().name("marks".to_owned()).spawn(warn).map(drop)?)
-}
-
 fn lock(shared: &Mutex<Lineage>) -> MutexGuard<'_, Lineage> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A primary's whole loop.
-pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, forced: bool) -> Result<()> {
+pub(crate) fn run_primary(
+    mut driver: Driver,
+    mut primary: Draining<Primary>,
+    has_traded: bool,
+) -> Result<()> {
     let marks = driver.epochs.marks.clone();
     let (marked, stored) = (marks.stored()?, Arc::new(AtomicU64::new(0)));
     if primary.machine.note_stored(marked) {
@@ -215,24 +186,10 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
                 .to_owned(),
         );
     }
-    driver.epochs.survivors = marks.survivors()?;
-    primary.machine.note_survivors(driver.epochs.survivors);
-    if forced {
-        tracing::warn!("forcing a start: whatever only the missing replicas hold will be lost");
-        primary.machine.force_start();
-        if primary.machine.stored() == 0 {
-            let refusal = "This replica refuses to force a start, since its disk is empty: one that holds the \
-                           venue's data must be in reach, with --force-start";
-            tracing::error!("{refusal}");
-            driver.hint = Some(refusal.to_owned());
-        }
-    }
     let newest = stored.clone();
     thread::Builder::new().name("marks".to_owned()).spawn(move || keep_marking(&marks, marked, &newest))?;
     loop {
-        if driver.epochs.lineage.is_born() {
-            primary.machine.note_history(driver.epochs.lineage.epoch);
-        }
+        driver.epochs.inform(&mut primary.machine, has_traded);
         primary.machine.want_shards(driver.wanted_shards);
         let deadline_us = driver.settle(&mut primary)?;
         for (order, answer) in driver.finalizing.drain(..) {
@@ -240,7 +197,7 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
             _ = answer.send(verdict.map_err(|error| error.to_string()));
         }
         stored.store(primary.machine.stored(), Ordering::Relaxed);
-        driver.change_epochs(|epochs| epochs.follow(&mut primary.machine))?;
+        driver.change_epochs(|epochs| epochs.follow(&primary.machine))?;
         driver.wait(&mut primary, deadline_us)?;
     }
 }

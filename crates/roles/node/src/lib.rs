@@ -9,12 +9,14 @@ mod data;
 mod driver;
 mod epochs;
 mod finalize;
+pub mod force_start;
 mod gateway;
 mod guard;
 mod launcher;
 mod log_queue;
 mod marks;
 mod metrics;
+pub mod planning;
 mod roles;
 mod roll_call;
 mod shutdown;
@@ -55,8 +57,6 @@ pub struct Options {
     /// A launcher on this machine started the process. It dies with it, and takes [`Directives`] from it
     /// on standard input.
     pub launched: bool,
-    /// For a primary: the operator vouches for a cold start with too few replicas.
-    pub force_start: bool,
     /// The core for the process's busiest thread, which in a primary is its executor's.
     pub core: Option<usize>,
     /// The most threads for an engine. By default, as suits the machine.
@@ -71,7 +71,6 @@ pub struct Options {
 
 /// Runs `node` until SIGTERM, or until it cannot go on.
 pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
-    let options = Options { force_start: options.force_start && !stop::was_restarted(), ..options };
     let shutdown = Shutdown::default();
     let result = serve(cluster, node, options, &shutdown);
     shutdown.finish();
@@ -108,7 +107,6 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
         _ => vec![node],
     };
     check_membership(cluster, node).map_err(Stop::for_good)?;
-    ensure!(!options.force_start || matches!(node, NodeId::Primary(_)), "only a primary can force a start");
     // Read before any link is set up, so that it is never newer than what they trust.
     let trust = tls::Trust::of_node(&cluster.folder, node)?;
     data::check_no_old_venue_runs(cluster, node)?;

@@ -7,15 +7,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tidewater_config::{ClusterFile, Folder};
-use tidewater_types::dag::Replicas;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
-use crate::data::{get_name, set_name};
+use crate::data::{self, Data, get_name, set_name};
 
 const LINEAGE_PREFIX: &str = "epoch-";
 const STORED_PREFIX: &str = "stored-";
-const SURVIVOR_PREFIX: &str = "survivor-";
 
 /// A folder of empty files, whose names say all.
 #[derive(Clone)]
@@ -40,32 +38,34 @@ impl Marks {
 
     pub(crate) fn lineage(&self) -> Result<Lineage> {
         let parse = |text: String| match *text.split('-').collect::<Vec<_>>() {
-            [epoch, backup, "since", since, stage, ref rest @ ..] => Some(Lineage {
+            [epoch, plan, "since", since, stage, ref rest @ ..] => Some(Lineage {
                 epoch: Epoch(epoch.parse().ok()?),
-                backup: u32::from_str_radix(backup, 16).ok()?,
+                plan: u32::from_str_radix(plan, 16).ok()?,
                 since: Epoch(since.parse().ok()?),
                 begun: stage == "begun",
                 tag: rest.first().map_or(Ok(0), |tag| u32::from_str_radix(tag, 16)).ok()?,
                 is_live: false,
-                began: rest.get(1).map_or(Ok(0), |time| time.parse()).ok()?,
             }),
             _ => None,
         };
         Ok(self.get(LINEAGE_PREFIX)?.and_then(parse).unwrap_or_default())
     }
 
-    pub(crate) fn set_lineage(
-        &self,
-        Lineage { epoch, backup, since, begun, tag, began, .. }: Lineage,
-    ) -> Result<()> {
+    /// The same, unless data that was moved to a new machine has left its marks behind.
+    pub(crate) fn lineage_with<'a>(&self, data: impl IntoIterator<Item = &'a Data>) -> Result<Lineage> {
+        data.into_iter().try_fold(self.lineage()?, |marked, data| {
+            Ok(std::cmp::max_by_key(data::lineage(&data.path)?, marked, |it| it.epoch))
+        })
+    }
+
+    pub(crate) fn set_lineage(&self, Lineage { epoch, plan, since, begun, tag, .. }: Lineage) -> Result<()> {
         let stage = if begun { "begun" } else { "planned" };
-        // Release 0.4.0 reads no further than the tag.
-        let rest = if (tag, began) == (0, 0) { String::new() } else { format!("-{tag:08x}-{began}") };
-        self.set(LINEAGE_PREFIX, &format!("{epoch}-{backup:08x}-since-{since}-{stage}{rest}"))?;
+        let tag = if tag == 0 { String::new() } else { format!("-{tag:08x}") };
+        self.set(LINEAGE_PREFIX, &format!("{epoch}-{plan:08x}-since-{since}-{stage}{tag}"))?;
         self.sync()
     }
 
-    pub(crate) fn sync(&self) -> Result<()> {
+    fn sync(&self) -> Result<()> {
         let sync = |folder| File::open(folder)?.sync_all();
         let mut folders = self.0.ancestors().take(3).filter(|folder| !folder.as_os_str().is_empty());
         folders.try_for_each(sync).with_context(|| format!("cannot sync {}", self.0.display()))
@@ -79,32 +79,6 @@ impl Marks {
     /// It is not synced, since an earlier index is as true. Whoever lowers it must sync.
     pub(crate) fn set_stored(&self, index: u64) -> Result<()> {
         self.set(STORED_PREFIX, &index.to_string())
-    }
-
-    /// See [`tidewater_ordering::Primary::survivors`].
-    pub(crate) fn survivors(&self) -> Result<Replicas> {
-        let marked =
-            |index| self.survivor(index).try_exists().map(|exists| exists.then_some(index)).transpose();
-        let survivors: io::Result<_> = ReplicaId::all().map(ReplicaId::index).filter_map(marked).collect();
-        survivors.with_context(|| format!("cannot read {}", self.0.display()))
-    }
-
-    /// It touches no others, so one that the operator has deleted stays so.
-    pub(crate) fn change_survivors(&self, before: Replicas, after: Replicas) -> Result<()> {
-        let change = || {
-            fs::create_dir_all(&self.0)?;
-            (after - before).iter().try_for_each(|index| File::create(self.survivor(index)).map(drop))?;
-            (before - after)
-                .iter()
-                .map(|index| self.survivor(index))
-                .filter(|it| it.exists())
-                .try_for_each(fs::remove_file)
-        };
-        change().with_context(|| format!("cannot write to {}", self.0.display()))
-    }
-
-    fn survivor(&self, index: usize) -> PathBuf {
-        self.0.join(format!("{SURVIVOR_PREFIX}{index}"))
     }
 
     fn get(&self, prefix: &str) -> Result<Option<String>> {

@@ -15,7 +15,7 @@ use tidewater_ordering::Primary;
 use tidewater_store::{RealDisk, ScratchFolder};
 use tidewater_types::disk::Disk;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Epoch, FollowerId, NodeId, REPLICAS};
+use tidewater_types::{FollowerId, NodeId, REPLICAS};
 use tidewater_worker::Worker;
 
 use crate::archivist::{self, Bell};
@@ -37,7 +37,7 @@ pub(crate) fn run(
     let (layout, wake, bell) = (cluster.layout(), driver.net.waker(), Bell::new());
     let folder = cluster.folder.data(node);
     let note_failure = |error: &io::Error, driver: &mut Driver| {
-        let can_be_spared = || roll_call::finds_a_quorum(node, driver.epochs.lineage.epoch, &mut driver.net);
+        let can_be_spared = || roll_call::finds_a_quorum(node, &mut driver.epochs, &mut driver.net);
         note_failed_start(&RealDisk::inspect(&folder), error, can_be_spared);
     };
     let disk_waking = |driver: &mut Driver, wake: Wake| -> Result<Box<RealDisk>> {
@@ -58,13 +58,7 @@ pub(crate) fn run(
             if cluster.certify_first {
                 primary.certify_first();
             }
-            if cluster.has_replaced_every_replica() {
-                primary.note_history(Epoch(0));
-            }
-            if let Some(restore) = &cluster.restore {
-                primary.note_restore(restore.epoch, restore.planned_ms());
-            }
-            epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
+            epochs::run_primary(driver, shutdown.watch(primary), cluster.has_replaced_every_replica())
         }
         NodeId::Executor(replica) => {
             let (executor, mut archivist) = executor(
@@ -175,8 +169,7 @@ fn executor(
     let archives = cluster.follower_ids().map(|id| cluster.follower(id)).filter(|it| it.archive);
     let archive_from = archives.map(|it| it.archive_from.unwrap_or(1)).min();
     let archivist = archivist.with_index(Box::new(index), rank).with_an_archive_from(archive_from);
-    Ok((
-        executor,
-        Discarded::all_in(node, &folder)?.fold(archivist, |all, it| all.with_set_aside(Box::new(it))),
-    ))
+    let restored = cluster.restore.as_ref().and_then(|it| Some(it.plan()?.id));
+    let set_aside = Discarded::all_in(node, &folder, restored)?;
+    Ok((executor, set_aside.fold(archivist, |all, it| all.with_set_aside(Box::new(it)))))
 }

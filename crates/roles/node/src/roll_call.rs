@@ -10,16 +10,16 @@
 //! Once all but a few are struck out, three of those can readmit the node, and are enough. Only primaries know of that, so a
 //! worker asks its own as well. One says so by giving both answers, which a release that knows nothing of this can read.
 //!
-//! If they are in a later epoch, the node only visits it to ask. Whether a primary may keep its data there depends on the
-//! log that it cannot read.
+//! A node that finds the venue in a later epoch needs no answer. Its next start sets the log aside, unread.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewater_net::{Event, Net, News, mono_us};
-use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Outbox, Status, WRONG_CLOCKS};
 use tidewater_types::peer::Message;
-use tidewater_types::{Epoch, Micros, NodeId, QUORUM, ReplicaId};
+use tidewater_types::{Micros, NodeId, QUORUM, ReplicaId};
+
+use crate::epochs::Epochs;
 
 /// After this the node exits, and its next start reads the log again.
 const PATIENCE_US: Micros = 3_000_000;
@@ -32,14 +32,11 @@ struct RollCall {
     whole: BTreeSet<NodeId>,
     /// The peers that have been in reach at any time.
     met: BTreeSet<NodeId>,
-    /// Where it asks.
-    epoch: Epoch,
-    greetings: BTreeMap<NodeId, Lineage>,
 }
 
 impl RollCall {
     /// Dials the peers that `node` dials when it runs.
-    fn begin(node: NodeId, epoch: Epoch, out: &mut Outbox) -> Self {
+    fn begin(node: NodeId, out: &mut Outbox) -> Self {
         let like = |replica| match node {
             NodeId::Primary(_) => Some(NodeId::Primary(replica)),
             NodeId::Worker(_, shard) => Some(NodeId::Worker(replica, shard)),
@@ -48,15 +45,7 @@ impl RollCall {
         let peers: Vec<_> = ReplicaId::all().filter_map(like).filter(|&peer| peer != node).collect();
         let primary = node.replica().map(NodeId::Primary).filter(|_| matches!(node, NodeId::Worker(..)));
         peers.iter().filter(|&&peer| peer < node).chain(&primary).for_each(|&peer| out.dial(peer));
-        Self {
-            peers,
-            primary,
-            ready: BTreeSet::new(),
-            whole: BTreeSet::new(),
-            met: BTreeSet::new(),
-            epoch,
-            greetings: BTreeMap::new(),
-        }
+        Self { peers, primary, ready: BTreeSet::new(), whole: BTreeSet::new(), met: BTreeSet::new() }
     }
 
     fn handle(&mut self, event: Event, out: &mut Outbox) {
@@ -75,19 +64,6 @@ impl RollCall {
         }
     }
 
-    /// Returns how to greet from now on, once four peers are in one later epoch.
-    fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Option<Lineage> {
-        if !self.peers.contains(&peer) || theirs.epoch <= self.epoch {
-            return None;
-        }
-        self.greetings.insert(peer, theirs);
-        (self.greetings.values().filter(|it| it.is_with(theirs)).count() >= QUORUM).then(|| {
-            self.epoch = theirs.epoch;
-            (self.ready, self.whole) = Default::default();
-            theirs.as_visitor()
-        })
-    }
-
     fn has_a_quorum(&self) -> bool {
         let count = |test: &dyn Fn(&NodeId) -> bool| self.peers.iter().filter(|it| test(it)).count();
         let readmits = |it: &NodeId| self.ready.contains(it) && self.whole.contains(it);
@@ -104,19 +80,18 @@ impl RollCall {
 }
 
 /// The node must not run on `net` afterwards.
-pub(crate) fn finds_a_quorum(node: NodeId, epoch: Epoch, net: &mut Net) -> bool {
-    let (mut deadline_us, mut out) = (mono_us() + PATIENCE_US, Outbox::default());
-    let mut call = RollCall::begin(node, epoch, &mut out);
+pub(crate) fn finds_a_quorum(node: NodeId, epochs: &mut Epochs, net: &mut Net) -> bool {
+    let (deadline_us, mut out) = (mono_us() + PATIENCE_US, Outbox::default());
+    let mut call = RollCall::begin(node, &mut out);
     while !call.has_a_quorum() && mono_us() < deadline_us {
         net.execute(&mut out);
         let Ok(events) = net.wait(deadline_us) else { return false };
         events.for_each(|event| call.handle(event, &mut out));
         for news in net.take_news() {
             if let News::Lineage(peer, theirs) = news
-                && let Some(visitor) = call.hear(peer, theirs)
+                && epochs.hear(peer, theirs).is_err()
             {
-                net.set_lineage(visitor);
-                deadline_us = mono_us() + PATIENCE_US;
+                return false;
             }
         }
     }
@@ -167,7 +142,7 @@ mod tests {
 
     #[test]
     fn only_four_ready_workers_of_its_shard_spare_a_workers_log() {
-        let mut call = RollCall::begin(worker(0, 0), Epoch(0), &mut Outbox::default());
+        let mut call = RollCall::begin(worker(0, 0), &mut Outbox::default());
         for peer in [1, 2, 3, 3].map(|replica| worker(replica, 0)) {
             meet(&mut call, peer, None);
         }
@@ -185,39 +160,19 @@ mod tests {
         NodeId::Primary(ReplicaId(replica))
     }
 
-    fn in_epoch(epoch: u16) -> Lineage {
-        Lineage { epoch: Epoch(epoch), begun: true, ..Lineage::default() }
-    }
-
     #[test]
     fn wrong_clocks_keep_no_primary_from_answering() {
-        let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+        let mut call = RollCall::begin(primary(0), &mut Outbox::default());
         for replica in 1..=4 {
             meet(&mut call, primary(replica), Some(&format!("{WRONG_CLOCKS}: the venue's is 20 s behind")));
         }
         assert!(call.has_a_quorum());
     }
 
-    #[test]
-    fn a_node_that_missed_an_epoch_asks_where_four_peers_are() {
-        let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
-        meet(&mut call, primary(6), None);
-        let others = [(primary(5), 10), (primary(6), 0), (worker(4, 0), 1)];
-        for (peer, epoch) in others.into_iter().chain([1, 2, 3, 3].map(|replica| (primary(replica), 1))) {
-            assert_eq!(call.hear(peer, in_epoch(epoch)), None, "{peer}");
-        }
-        assert_eq!(call.hear(primary(4), in_epoch(1)), Some(in_epoch(1).as_visitor()));
-        assert_eq!(call.hear(primary(4), in_epoch(1)), None);
-        (1..=3).for_each(|replica| meet(&mut call, primary(replica), None));
-        assert!(!call.has_a_quorum());
-        meet(&mut call, primary(4), None);
-        assert!(call.has_a_quorum());
-    }
-
     /// The sixth may be down, wiped, or have a bad sector too.
     #[test]
     fn a_bad_sector_is_given_up_when_five_with_whole_logs_wait_for_it() {
-        let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+        let mut call = RollCall::begin(primary(0), &mut Outbox::default());
         for (replica, is_whole) in [(1, true), (2, true), (3, false), (4, true), (5, true), (6, true)] {
             assert!(!call.has_a_quorum());
             let mut status = Status { waiting_for: Some("the seventh replica".into()), ..Status::default() };
@@ -232,7 +187,7 @@ mod tests {
     #[test]
     fn a_bad_sector_is_given_up_beside_one_empty_disk_if_the_seventh_is_away() {
         for (whole, empty, is_spared) in [(4, 1, true), (4, 0, false), (4, 2, false), (3, 2, false)] {
-            let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+            let mut call = RollCall::begin(primary(0), &mut Outbox::default());
             for replica in 1..=whole + empty {
                 let mut status = Status { waiting_for: Some("a leader".into()), ..Status::default() };
                 status.add("log_whole", &[], (replica <= whole).into());
@@ -254,8 +209,7 @@ mod tests {
                 of_primary.add(name, &[], value.into());
             }
             of_primary.add("struck", &[("replica", &struck.to_string())], 1.0);
-            let mut calls =
-                [primary(0), worker(0, 0)].map(|it| RollCall::begin(it, Epoch(0), &mut Outbox::default()));
+            let mut calls = [primary(0), worker(0, 0)].map(|it| RollCall::begin(it, &mut Outbox::default()));
             meet_with(&mut calls[1], primary(0), &of_primary);
             for replica in 1..=3 {
                 assert_eq!(calls.each_ref().map(RollCall::has_a_quorum), [false; 2]);
@@ -263,15 +217,6 @@ mod tests {
                 meet_with(&mut calls[1], worker(replica, 0), &of_worker);
             }
             assert_eq!(calls.each_ref().map(RollCall::has_a_quorum), [is_spared; 2]);
-        }
-    }
-
-    #[test]
-    fn nobody_follows_a_visitor() {
-        let (mine, visitor) = (in_epoch(0), in_epoch(1).as_visitor());
-        assert!(visitor.is_with(in_epoch(1)) && !mine.has_voted_for(in_epoch(1).epoch_tag(), visitor));
-        for node in [worker(0, 0), primary(1)] {
-            assert_eq!(mine.after_hearing(node, primary(0), visitor), mine, "{node}");
         }
     }
 }

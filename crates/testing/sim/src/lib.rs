@@ -102,6 +102,7 @@ use std::thread;
 pub use clients::Kind;
 pub use nemesis::{Ambush, Blow, Loss};
 pub use outcome::{Coverage, Outcome};
+pub use story::forced_starts::run as run_forced_start;
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time, time_beside_a_limper};
 pub use story::{

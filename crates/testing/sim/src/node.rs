@@ -2,7 +2,6 @@
 
 use std::fmt::Write;
 use std::io;
-use std::mem::replace;
 
 use rand::Rng;
 use tidewater_archive::spans::InMemory;
@@ -11,14 +10,13 @@ use tidewater_feeds::Relay;
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
-use tidewater_types::dag::Replicas;
-use tidewater_types::epoch::{Greetings, Lineage};
+use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
 use tidewater_types::release::Release;
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
-    Epoch, FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, RelayId, ReplicaId, SenderId, Shard,
+    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, RelayId, ReplicaId, SenderId, Shard,
     release,
 };
 use tidewater_worker::Worker;
@@ -57,8 +55,9 @@ impl Program {
 }
 
 /// All that outlasts a node's process.
+#[cfg(test)]
 #[derive(Default)]
-pub struct Volumes(FakeDisk, Lineage, Replicas);
+pub struct Volumes(FakeDisk, Lineage, Plan);
 
 pub struct Node {
     pub id: NodeId,
@@ -77,12 +76,8 @@ pub struct Node {
     /// Its monotonic clock less the world's.
     pub mono_offset_us: i64,
     pub lineage: Lineage,
-    pub survivors: Replicas,
-    /// The last restore's epoch and when it was planned, as its cluster file says.
-    pub restored: (Epoch, u64),
-    pub greetings: Greetings,
-    /// Its next start is a forced one.
-    pub is_forced: bool,
+    /// As its cluster file says.
+    pub plan: Plan,
     /// How many shards its cluster file asks for.
     pub shards: u8,
     /// It is a worker that its primary no longer needs.
@@ -145,10 +140,7 @@ impl Node {
             clock_error_ms: 0,
             mono_offset_us: 0,
             lineage: Lineage::default(),
-            survivors: Replicas::NONE,
-            restored: Default::default(),
-            greetings: Greetings::default(),
-            is_forced: false,
+            plan: Plan::default(),
             shards,
             is_retired: false,
             has_next: false,
@@ -158,12 +150,19 @@ impl Node {
         }
     }
 
-    pub fn swap_volumes(&mut self, Volumes(disk, lineage, survivors): Volumes) -> Volumes {
+    #[cfg(test)]
+    pub fn swap_volumes(&mut self, Volumes(disk, lineage, plan): Volumes) -> Volumes {
+        use std::mem::replace;
         Volumes(
             replace(&mut self.disk, disk),
             replace(&mut self.lineage, lineage),
-            replace(&mut self.survivors, survivors),
+            replace(&mut self.plan, plan),
         )
+    }
+
+    /// Empties its data and its marks. It keeps its cluster file.
+    pub fn wipe(&mut self) {
+        (self.disk, self.lineage) = Default::default();
     }
 
     /// A primary and its executor are one process, and live and die together.
@@ -199,6 +198,7 @@ impl Node {
         release::play(self.release());
         release::begin_unfinalized(scenario.upgrade.is_some());
         self.boot += 1;
+        self.lineage = self.lineage.under(self.plan, self.id, self.disk.used_bytes() > 0);
         let (layout, disk) = (Layout { shards: self.shards, ..scenario.layout.clone() }, self.disk.handle());
         let incarnation = Incarnation(random.random_range(1..u64::MAX));
         let executor = |role, layout, disk| {
@@ -229,14 +229,7 @@ impl Node {
                 if let Some(patience_us) = scenario.strike_after_us {
                     primary.strike_after(patience_us);
                 }
-                if self.lineage.is_born() {
-                    primary.note_history(self.lineage.epoch);
-                }
-                primary.note_survivors(self.survivors);
-                primary.note_restore(self.restored.0, self.restored.1);
-                if std::mem::take(&mut self.is_forced) {
-                    primary.force_start();
-                }
+                primary.note_history(self.lineage, self.plan);
                 Program::Primary(primary.into())
             }
             NodeId::Worker(replica, shard) => {
@@ -282,7 +275,7 @@ impl Node {
 
     /// Ends the program. Writes in flight are done, torn or lost.
     pub fn stop(&mut self, random: &mut Random) {
-        (self.program, self.greetings) = Default::default();
+        self.program = None;
         self.disk.crash(random.random());
         self.boot += 1;
         (self.disk_busy, self.paused_until_us, self.poll_due_us) = (false, 0, Micros::MAX);

@@ -10,6 +10,7 @@ mod disk_faults;
 mod draining;
 #[cfg(test)]
 mod empty_replicas;
+pub mod forced_starts;
 #[cfg(test)]
 mod gaps;
 pub mod histories;
@@ -20,6 +21,7 @@ mod last_four;
 #[cfg(test)]
 mod narrow;
 mod pages;
+mod plans;
 #[cfg(test)]
 mod recovery;
 #[cfg(test)]
@@ -47,7 +49,7 @@ use tidewater_types::action::Operation;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::risk::Control;
 use tidewater_types::venue::Policy;
-use tidewater_types::{Action, Effect, GatewayId, Height, Micros, REPLICAS, ReplicaId, SenderId};
+use tidewater_types::{Action, Effect, Epoch, GatewayId, Height, Micros, REPLICAS, ReplicaId, SenderId};
 
 use crate::clients::Traders;
 use crate::nemesis::{Ambush, Nemesis};
@@ -67,6 +69,8 @@ struct Story<'a> {
     nemesis: Nemesis,
     measured: Range<Micros>,
     faults: Vec<Fault>,
+    /// The last epoch that the operator's folder has chosen.
+    planned: Epoch,
 }
 
 /// Runs one seed on this thread.
@@ -175,7 +179,7 @@ fn draw_all(seed: u64, profile: Profile, ambush: Option<Ambush>) -> (Scenario, R
 impl<'a> Story<'a> {
     fn new(scenario: &'a Scenario, random: Random) -> Self {
         let world = World::new(scenario, random);
-        Self { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() }
+        Self { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new(), planned: Epoch(0) }
     }
 
     fn play(&mut self, ambush: Option<Ambush>) -> Result<(), Failure> {

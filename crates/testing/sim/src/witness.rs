@@ -134,10 +134,9 @@ impl Witness {
         self.headers.retain(|height, _| Some(height.epoch()) <= self.gone_back);
     }
 
-    /// The first block that anybody has sealed in an epoch after this one.
-    #[cfg(test)]
-    pub fn first_after(&self, epoch: Epoch) -> Option<Height> {
-        self.headers.range(Height(0).in_epoch(epoch.next())..).next().map(|(&height, _)| height)
+    /// The first block that anybody has sealed in this epoch or a later one.
+    pub fn first_in(&self, epoch: Epoch) -> Option<Height> {
+        self.headers.range(Height(0).in_epoch(epoch)..).next().map(|(&height, _)| height)
     }
 
     pub fn ignores(&self, node: NodeId) -> bool {

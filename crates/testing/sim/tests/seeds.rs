@@ -1,6 +1,8 @@
 use tidewater_check::Promise;
 use tidewater_policy::planted::{refuse_at_random, refuse_copies_at_random};
-use tidewater_sim::{Ambush, Coverage, Outcome, run, run_ambush, run_history, run_many, run_many_of};
+use tidewater_sim::{
+    Ambush, Coverage, Outcome, run, run_ambush, run_forced_start, run_history, run_many, run_many_of,
+};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
@@ -77,6 +79,22 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
         "disks set aside",
         "reads of the store",
     ] {
+        assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
+    }
+}
+
+#[test]
+fn forced_starts_amid_faults_keep_what_the_survivors_held_and_no_stray_takes_a_node() {
+    let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
+    run_many_of(run_forced_start, 0..60, |outcome| {
+        coverage.merge(&outcome.coverage);
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+        true
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+    for reached in
+        ["forced starts that are given up", "forced starts that are planned again", "strays that return"]
+    {
         assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_archive::{Catalog, Kind, Piece, Store};
 use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
-use tidewater_types::epoch::{EpochTag, Lineage};
+use tidewater_types::epoch::{EpochTag, Plan};
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
 use super::claims::Claims;
@@ -103,8 +103,8 @@ pub enum Which {
     Only,
     Attempt(u32),
     Tag(u32),
-    /// It comes from the last restore that the cluster file knows of, or from none.
-    Restored(Lineage),
+    /// The cluster file names it.
+    Planned(Plan),
 }
 
 impl Which {
@@ -117,11 +117,11 @@ impl Which {
         }
     }
 
-    /// Whether a claim shows that `chain` comes from another restore, such as a drill.
+    /// Whether a claim shows that `chain` comes from another plan, such as a drill.
     fn rules_out(self, chain: &Chain) -> bool {
-        matches!(self, Self::Restored(Lineage { epoch, backup, .. })
+        matches!(self, Self::Planned(Plan { epoch, id, .. })
             if (epoch..epoch.after_restore()).contains(&chain.history.epoch)
-                && chain.restore.is_some_and(|it| it != backup))
+                && chain.restore.is_some_and(|it| it != id))
     }
 
     fn names(self, chain: &Chain) -> bool {
@@ -129,7 +129,8 @@ impl Which {
             Self::Only => false,
             Self::Attempt(attempt) => chain.attempts.contains(&attempt),
             Self::Tag(tag) => chain.history.tag == tag,
-            Self::Restored(it) => (chain.history.epoch, chain.restore) == (it.epoch, Some(it.backup)),
+            Self::Planned(Plan { epoch, tag: tag @ 1.., .. }) => chain.history == EpochTag { epoch, tag },
+            Self::Planned(it) => (chain.history.epoch, chain.restore) == (it.epoch, Some(it.id)),
         }
     }
 
@@ -139,7 +140,7 @@ impl Which {
         let named: Vec<_> = (0..histories.len()).filter(|&at| self.names(&histories[at])).collect();
         match (&named[..], histories.len(), self) {
             (&[only], ..) => return Ok(Some(only)),
-            (_, 1, Self::Only | Self::Restored(_)) => return Ok(Some(0)),
+            (_, 1, Self::Only | Self::Planned(_)) => return Ok(Some(0)),
             (_, 0, _) => return Ok(None),
             _ => {}
         }

@@ -15,7 +15,7 @@ use super::folder::Folder;
 
 const PREFIX: &str = "owner-";
 
-/// A history, with the restore that it last came from, or 0. Only the cluster file says which restore was no drill.
+/// A history, with the id of the restore or forced start that planned it, or 0. Only the cluster file says which was no drill.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Owner {
     pub history: EpochTag,

@@ -15,7 +15,7 @@ use super::Former;
 pub enum Named {
     /// The path names the newest of the folders.
     ByPath,
-    /// The epoch of the last restore that the cluster file knows of, or else 0.
+    /// The epoch that the cluster file names.
     ByClusterFile(Epoch),
 }
 
@@ -45,7 +45,8 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], named: Named) -> io::Res
             ));
         } else if reached.map(|it| it.height.epoch()).unwrap_or_default() < awaited {
             return refuse(format!(
-                "it has no block of epoch {awaited} yet, so it cannot say what that epoch undid. Wait for the upload"
+                "it has no block of epoch {awaited} yet, so it cannot say what that epoch undid. Wait for the upload, \
+                 and give `--dir` a folder with the venue's present cluster file"
             ));
         }
     }

@@ -163,7 +163,7 @@ impl Mirror {
         if newest.epoch() < self.lineage.epoch {
             return;
         }
-        let owner = Owner { history: history.forks.history_of(newest.epoch()), restore: self.lineage.backup };
+        let owner = Owner { history: history.forks.history_of(newest.epoch()), restore: self.lineage.plan };
         if self.remote.owner != owner {
             (self.remote, self.wanted, self.sought) = (Remote::of(owner), None, None);
         }

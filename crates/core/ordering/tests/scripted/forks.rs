@@ -2,11 +2,25 @@
 //! meet replicas that know nothing of it. `Venue` fails the test if two anchors commit at one index.
 
 use tidewater_types::dag::{Standing, Start};
+use tidewater_types::epoch::{Lineage, Plan};
+use tidewater_types::{Epoch, ReplicaId};
 
 use crate::venue::{ALL, Disk, Venue};
 
 /// Long enough for any of these forks.
 const SIEGE_MS: u64 = 1_500;
+
+/// These `survivors` have been told to force a start in `epoch`, and have greeted each other.
+fn force(venue: &mut Venue, survivors: &[usize], epoch: u16) {
+    let plan =
+        Plan { epoch: Epoch(epoch), survivors: survivors.iter().copied().collect(), ..Plan::default() };
+    let lineage = Lineage::default().surviving_into(plan);
+    for &at in survivors {
+        let primary = &mut venue.replicas[at].primary;
+        primary.note_history(lineage, plan);
+        survivors.iter().for_each(|&other| primary.note_greeting(ReplicaId(other as u8), lineage));
+    }
+}
 
 fn heal(mut venue: Venue) {
     venue.run(SIEGE_MS);
@@ -85,7 +99,7 @@ fn the_leader_of_a_forced_start_commits_nothing_with_a_replica_that_was_wiped_si
     venue.run(20);
     venue.restart(ALL, Disk::Kept);
     venue.cut(&[5, 6], ALL);
-    venue.replicas[0].primary.force_start();
+    force(&mut venue, &[0], 1);
     venue.run_until(|venue| venue.proposed.start == Start::Forced);
     // The last two come back. All catch up, and the leader hears that only of those.
     venue.join(ALL, ALL);
@@ -121,17 +135,15 @@ fn a_replica_in_a_crash_loop_does_not_keep_the_other_six_from_starting() {
 fn a_forced_start_that_loses_one_of_its_four_can_be_forced_again() {
     for after_ms in 0..6 {
         let (mut venue, four) = (Venue::running(), &ALL[..4]);
-        let force = |venue: &mut Venue| {
-            venue.restart(four, Disk::Kept);
-            four.iter().for_each(|&at| venue.replicas[at].primary.force_start());
-        };
         venue.pause(&ALL[4..], true);
-        force(&mut venue);
+        venue.restart(four, Disk::Kept);
+        force(&mut venue, four, 1);
         venue.run_until(|venue| venue.proposed.start == Start::Forced);
         venue.run(after_ms);
         venue.restart(&[3], Disk::Kept);
         venue.run(500);
-        force(&mut venue);
+        venue.restart(four, Disk::Kept);
+        force(&mut venue, four, 2);
         venue.await_a_commit();
     }
 }

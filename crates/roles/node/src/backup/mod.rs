@@ -24,13 +24,8 @@ use tidewater_types::{NodeId, ReplicaId};
 use tidewater_verify::{RolledForward, fold_tail};
 
 pub use self::manifest::Manifest;
-pub use self::restore::{Restored, has_run_here, lineage_of, plans_here, restore};
+pub use self::restore::{Restored, restore};
 pub use self::take::{back_up, back_up_archive, is_running, source_node};
-
-/// The nodes whose certificates are in the cluster file's folder.
-fn nodes_here(cluster: &ClusterFile) -> impl Iterator<Item = NodeId> {
-    cluster.nodes().filter(|&node| cluster.folder.certificate(node).exists())
-}
 
 /// Checks that `folder` has all that `tidewater backup` wrote. The inner error is what is wrong with it. Otherwise
 /// it gives the number of files, or `None` if this is no backup.

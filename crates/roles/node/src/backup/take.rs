@@ -17,8 +17,9 @@ use tidewater_verify::{check_file, fold_tail, newest_snapshot};
 
 use super::manifest::{Manifest, UNFINISHED, hash};
 use super::source::{self, Listing};
-use super::{copy, copy_from, logs, nodes_here, settle_archive};
+use super::{copy, copy_from, logs, settle_archive};
 use crate::data::{self, Data};
+use crate::planning::nodes_here;
 
 /// The executor or follower to back up: that of the process `named`, or else one that has data here.
 ///

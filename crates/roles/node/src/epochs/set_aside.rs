@@ -17,12 +17,18 @@ pub(crate) struct Discarded {
     node: NodeId,
     own: PathBuf,
     folder: PathBuf,
+    /// The id of the cluster file's restore.
+    restored: Option<u32>,
 }
 
 impl Discarded {
-    pub(crate) fn all_in(node: NodeId, own: &Path) -> io::Result<impl Iterator<Item = Self>> {
+    pub(crate) fn all_in(
+        node: NodeId,
+        own: &Path,
+        restored: Option<u32>,
+    ) -> io::Result<impl Iterator<Item = Self>> {
         let names = data::names(own)?.into_iter().filter(|name| name.starts_with(data::DISCARDED_PREFIX));
-        Ok(names.map(move |name| Self { node, own: own.to_owned(), folder: own.join(name) }))
+        Ok(names.map(move |name| Self { node, own: own.to_owned(), folder: own.join(name), restored }))
     }
 }
 
@@ -33,10 +39,10 @@ impl SetAside for Discarded {
     }
 
     fn is_the_restored_backup(&self) -> bool {
-        let (Ok(Some(manifest)), Ok(own)) = (Manifest::load(&self.folder), data::lineage(&self.own)) else {
+        let (Ok(Some(manifest)), Some(restored)) = (Manifest::load(&self.folder), self.restored) else {
             return false;
         };
-        manifest.vouches_for(&self.folder, own.backup)
+        manifest.vouches_for(&self.folder, restored)
     }
 
     /// By hard links, so that it takes no room, and the folder can still be read whole or deleted.

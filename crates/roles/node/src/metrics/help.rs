@@ -55,6 +55,8 @@ duplicates                   Block entries that repeated a key, and did not run 
 duplicates_filtered          Copies left out of a batch because another batch held their key
 engine_rows                  Rows in the engine's tables
 epoch                        The epoch, which a restore or a forced start raises
+epoch_id                     Names the restore or forced start that planned the epoch, or is 0
+epoch_planned                The epoch that the node's cluster file names
 epoch_tag                    Tells two histories of one epoch apart, or is 0
 executed                     Messages that the engine ran, rejections included
 execution_backlog_seconds    How far this replica's executor trails its commits

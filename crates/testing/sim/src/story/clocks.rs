@@ -6,7 +6,7 @@ use tidewater_config::Topology;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::Verdict;
 use tidewater_types::clock::ClockState;
-use tidewater_types::epoch::Lineage;
+use tidewater_types::epoch::Plan;
 use tidewater_types::machine::{Outbox, WRONG_CLOCKS};
 use tidewater_types::peer::{ClockOrder, ToPrimary};
 use tidewater_types::query::{Answer, Query};
@@ -164,10 +164,8 @@ fn known_issue_a_cold_start_does_not_follow_clocks_that_are_all_four_minutes_ahe
     });
 }
 
-/// Nothing tells them from a survivor that has been away for that long (`journal/clock-never-goes-back.md`).
 #[test]
-#[should_panic(expected = "the clock leaps by")]
-fn known_issue_a_forced_start_follows_no_far_leap_of_the_clocks_unasked() {
+fn a_forced_start_follows_no_far_leap_of_the_clocks_unasked() {
     tell(4, |story, traders| {
         let (order, before) = (Vec::from_iter(ReplicaId::all()), story.world.witness.newest.time);
         story.stop(&story.nodes_of(&order));
@@ -188,9 +186,10 @@ fn a_key_that_expired_while_the_only_survivor_was_away_never_runs_after_a_long_o
         let (order, kept) = story.go_on_without_a_follower()?;
         assert_eq!(story.verdict_of(entry.clone())?, Verdict::Expired);
         story.stop_and_go_back_to(kept, true);
-        story.set_wall_clocks(HOUR_MS);
-        story.force(&order[..1], &order[1..])?;
+        story.force_after(HOUR_MS, &order[..1], &order[1..])?;
         story.await_all_in(story.epoch())?;
+        let new = story.world.witness.newest.height;
+        story.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))?;
         assert!(story.world.witness.newest.time > key.deadline(), "the key's time has come again");
         assert!(matches!(story.verdict_of(entry)?, Verdict::Expired | Verdict::TooOld));
         Ok(())
@@ -203,8 +202,7 @@ fn absent_replicas_follow_a_forced_start_in_which_one_clock_was_slow() {
 }
 
 #[test]
-#[should_panic(expected = "every node to enter the epoch")]
-fn known_issue_absent_replicas_follow_a_forced_start_in_which_two_of_four_clocks_were_slow() {
+fn absent_replicas_follow_a_forced_start_in_which_two_of_four_clocks_were_slow() {
     tell(1, |story, _| force_with_slow_clocks(story, 2));
 }
 
@@ -226,7 +224,6 @@ fn a_restore_follows_no_far_leap_of_the_clocks_unasked() {
     });
 }
 
-/// The cluster file keeps the restore's plan for ever.
 #[test]
 fn a_forced_start_long_after_a_restore_is_not_held_to_the_restores_plan() {
     tell(4, |story, traders| {
@@ -239,8 +236,8 @@ fn a_forced_start_long_after_a_restore_is_not_held_to_the_restores_plan() {
 #[test]
 fn nor_to_the_plan_of_a_restore_that_was_never_made() {
     tell(4, |story, traders| {
-        let plan = (Epoch(0).after_restore(), story.world.witness.newest.time);
-        story.world.nodes.iter_mut().for_each(|node| node.restored = plan);
+        let plan = story.plan_a_restore();
+        story.hand_out(plan);
         force_an_hour_later(story, traders)
     });
 }
@@ -338,9 +335,8 @@ fn force_an_hour_later(story: &mut Story, traders: &mut Traders) -> Result<(), F
     story.world.run_for(2_000 * MS)?;
     let order = Vec::from_iter(ReplicaId::all());
     story.stop(&story.nodes_of(&order));
-    story.set_wall_clocks(HOUR_MS);
-    story.world.witness.time.is_confirmed = true;
-    story.force(&order[2..], &[])?;
+    (story.world.witness.clock_may_lead, story.world.witness.time.is_confirmed) = (true, true);
+    story.force_after(HOUR_MS, &order[2..], &[])?;
     story.start(&story.nodes_of(&order[..2]));
     story.await_all_in(story.epoch())?;
     story.expect_the_wall_clocks_time()?;
@@ -362,16 +358,17 @@ fn force_with_slow_clocks(story: &mut Story, slow: usize) -> Result<(), Failure>
 fn restore_on_fast_clocks_and_again(story: &mut Story, a_gateway_is_late: bool) -> Result<(), Failure> {
     let (order, first) = (Vec::from_iter(ReplicaId::all()), Epoch(0).after_restore());
     let (backup, kept) = story.back_up(&order)?;
-    let restore = |story: &mut Story, epoch: Epoch, error_ms| {
+    let restore = |story: &mut Story, error_ms| {
         story.stop_and_go_back_to(kept, false);
-        let lineage = Lineage { epoch, backup: epoch.0.into(), since: epoch, ..Lineage::default() };
-        order.iter().for_each(|&replica| story.put_back(replica, &backup, lineage));
+        let plan = Plan { planned_ms: 0, ..story.plan_a_restore() };
+        story.hand_out(plan);
+        order.iter().for_each(|&replica| story.put_back(replica, &backup, plan));
         story.set_wall_clocks(error_ms);
         story.start(&story.nodes_of(&order));
     };
-    restore(story, first, 180_000);
+    restore(story, 180_000);
     story.await_all_in(first)?;
-    restore(story, first.after_restore(), 0);
+    restore(story, 0);
     if a_gateway_is_late {
         let gateway = [story.world.index(NodeId::Gateway(GatewayId(0)))];
         story.stop(&gateway);
@@ -441,19 +438,32 @@ impl Story<'_> {
         (self.world.witness.clock_may_lead, self.world.witness.time.is_confirmed) = (true, is_a_long_outage);
     }
 
+    /// Forces a start of the stopped replicas after an outage this long, by every clock.
+    fn force_after(
+        &mut self,
+        outage_ms: i64,
+        survivors: &[ReplicaId],
+        lost: &[ReplicaId],
+    ) -> Result<(), Failure> {
+        self.set_wall_clocks(outage_ms);
+        let plan = self.begin_to_force(survivors, lost);
+        self.hand_out(Plan { planned_ms: plan.planned_ms.strict_add_signed(outage_ms), ..plan });
+        self.await_replicas(&[survivors, lost].concat())?;
+        self.wait_beats(2)
+    }
+
     /// Restores a backup that is this old, on clocks with this error. Returns the true time.
     fn restore_after(&mut self, age_ms: i64, error_ms: i64) -> Result<u64, Failure> {
         let order = Vec::from_iter(ReplicaId::all());
         let (backup, kept) = self.back_up(&order)?;
         self.stop_and_go_back_to(kept, age_ms > 0);
-        let epoch = Epoch(0).after_restore();
-        let lineage = Lineage { epoch, backup: 1, since: epoch, ..Lineage::default() };
-        order.iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
-        let planned = (EPOCH_MS + self.world.now_us() / MS).strict_add_signed(age_ms);
-        self.world.nodes.iter_mut().for_each(|node| node.restored = (epoch, planned));
+        let plan = self.plan_a_restore();
+        let plan = Plan { planned_ms: plan.planned_ms.strict_add_signed(age_ms), ..plan };
+        self.hand_out(plan);
+        order.iter().for_each(|&replica| self.put_back(replica, &backup, plan));
         self.set_wall_clocks(age_ms + error_ms);
         self.start(&self.nodes_of(&order));
-        Ok(planned)
+        Ok(plan.planned_ms)
     }
 
     /// The venue has begun an epoch on clocks that are far on from `before`. They are then put right.

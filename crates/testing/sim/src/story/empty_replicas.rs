@@ -2,10 +2,11 @@
 
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tidewater_types::{Epoch, NodeId, QUORUM, ReplicaId};
+use tidewater_types::block::BlockHeader;
+use tidewater_types::epoch::Plan;
+use tidewater_types::{Epoch, QUORUM, ReplicaId};
 
 use super::Story;
-use crate::node::Index;
 use crate::outcome::Outcome;
 use crate::scenario::{Profile, Scenario, pick};
 use crate::world::Failure;
@@ -39,10 +40,6 @@ impl Story<'_> {
         self.world.witness.newest.height.epoch()
     }
 
-    pub(super) fn wait_beats(&mut self, beats: u64) -> Result<(), Failure> {
-        self.world.run_for(beats * self.world.scenario.beat_us())
-    }
-
     /// All lose power, and those that are `behind` first.
     pub(super) fn trade_until_a_disaster(
         &mut self,
@@ -59,39 +56,34 @@ impl Story<'_> {
         Ok(())
     }
 
-    pub(super) fn start_by_force(&mut self, nodes: &[Index]) {
-        for &index in nodes {
-            self.world.nodes[index].is_forced = true;
-            self.world.start_at(self.world.now_us(), index);
-        }
-    }
-
     /// Stops every replica, and goes on with these until they have all caught up.
-    pub(super) fn force(&mut self, survivors: &[ReplicaId], empty: &[ReplicaId]) -> Result<(), Failure> {
-        self.world.note(format_args!("replicas {survivors:?} force a start, beside the empty {empty:?}"));
+    pub(super) fn force(&mut self, survivors: &[ReplicaId], empty: &[ReplicaId]) -> Result<Plan, Failure> {
         self.stop(&self.nodes_of(&Vec::from_iter(ReplicaId::all())));
         self.wipe(&self.nodes_of(empty));
-        self.start_by_force(&self.nodes_of(survivors));
-        self.start(&self.nodes_of(empty));
+        let plan = self.begin_to_force(survivors, empty);
         self.await_replicas(&[survivors, empty].concat())?;
-        self.wait_beats(2)
+        self.wait_beats(2).map(|()| plan)
     }
 
-    pub(super) fn await_replicas(&mut self, replicas: &[ReplicaId]) -> Result<(), Failure> {
-        self.wait_for(&format!("replicas {replicas:?} to catch up"), |world, nemesis| {
-            let ready = nemesis.take_stock(world);
-            replicas.iter().all(|replica| ready.contains(replica))
-        })
+    /// Undoes what followed `kept`, and leaves these `strays` with it. Half the time the operator goes on in an old copy of the
+    /// folder, so that theirs is the higher epoch.
+    pub(super) fn give_up(&mut self, kept: BlockHeader, strays: &[ReplicaId]) {
+        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+        self.world.witness.strays = strays.to_vec();
+        if self.world.random.random() {
+            self.world.witness.forget_later_epochs();
+            self.planned = kept.height.epoch();
+        }
+        self.replace_the_readers();
     }
 
-    /// Gateways and followers begin again with nothing.
-    pub(super) fn replace_the_readers(&mut self) {
-        let readers = Vec::from_iter(
-            (0..self.world.nodes.len()).filter(|&it| self.world.nodes[it].id.replica().is_none()),
-        );
-        self.stop(&readers);
-        self.wipe(&readers);
-        self.start(&readers);
+    pub(super) fn replace_strays(&mut self, strays: &[ReplicaId], plan: Plan) {
+        self.world.note(format_args!("replicas {strays:?} are replaced"));
+        self.stop(&self.nodes_of(strays));
+        self.wipe(&self.nodes_of(strays));
+        self.world.witness.strays.clear();
+        self.hand_out(plan);
+        self.start(&self.nodes_of(strays));
     }
 }
 
@@ -125,31 +117,26 @@ pub(super) fn lose_four_disks(story: &mut Story, order: &[ReplicaId]) -> Result<
 
 /// The witness is not told to go back, so it takes any commit that is undone for a fork.
 #[test]
-fn four_survivors_that_get_their_flags_in_any_order_lose_nothing_beside_an_empty_replica() {
+fn four_survivors_that_are_forced_in_any_order_lose_nothing_beside_an_empty_replica() {
     assert_all_pass(|seed| {
         tell(seed, |story, order| {
             story.trade_until_a_disaster(order, &order[..QUORUM - 1])?;
             story.wipe(&story.nodes_of(&order[QUORUM..]));
             story.start(&story.nodes_of(&order[..=QUORUM]));
             story.wait_beats(5)?;
-            let mut processes =
-                Vec::from_iter(order[..QUORUM].iter().map(|&it| {
-                    [NodeId::Primary(it), NodeId::Executor(it)].map(|node| story.world.index(node))
-                }));
+            let (plan, mut hosts) = (story.plan_a_forced_start(&order[..QUORUM]), order[..=QUORUM].to_vec());
+            story.hand_out(plan);
             if seed % 3 == 0 {
-                processes.shuffle(&mut story.world.random);
+                hosts.shuffle(&mut story.world.random);
             }
             if seed % 2 == 0 {
-                story.stop(processes.as_flattened());
+                hosts.iter().for_each(|&replica| story.stop(&story.primary_of(replica)));
             }
-            for process in processes {
-                story.stop(&process);
+            for replica in hosts {
+                story.carry_out(replica);
                 story.run_beats(20)?;
-                story.start_by_force(&process);
+                story.start(&story.primary_of(replica));
                 story.wait_beats(8)?;
-                if story.epoch() > Epoch(0) {
-                    break;
-                }
             }
             story.await_replicas(&order[..=QUORUM])?;
             story.start(&story.nodes_of(&order[QUORUM + 1..]));
@@ -167,17 +154,12 @@ pub(super) fn empty_one_beside_three_strays(story: &mut Story, order: &[ReplicaI
     let (strays, fourth, three) = (&order[..3], &order[3..4], &order[4..]);
     let kept = story.world.witness.newest;
     story.wait_beats(2)?;
-    // A forced start may pass over an epoch.
-    (0..3).try_for_each(|_| story.force(&order[..QUORUM], &[]))?;
+    (0..3).try_for_each(|_| story.force(&order[..QUORUM], &[]).map(drop))?;
     story.stop(&story.nodes_of(order));
-    story.replace_the_readers();
-    story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
-    story.world.witness.forget_later_epochs();
-    story.force(three, fourth)?;
-    let epoch = story.epoch();
+    story.give_up(kept, strays);
+    let plan = story.force(three, fourth)?;
 
     story.world.note(format_args!("replicas {strays:?} of the first history boot"));
-    story.world.witness.strays = strays.to_vec();
     story.start(&story.nodes_of(strays));
     story.wait_beats(8)?;
     story.stop(&story.nodes_of(fourth));
@@ -194,9 +176,6 @@ pub(super) fn empty_one_beside_three_strays(story: &mut Story, order: &[ReplicaI
     }
     story.await_replicas(&order[3..])?;
 
-    story.stop(&story.nodes_of(strays));
-    story.wipe(&story.nodes_of(strays));
-    story.world.witness.strays.clear();
-    story.start(&story.nodes_of(strays));
-    story.settle_in(epoch)
+    story.replace_strays(strays, plan);
+    story.settle_in(plan.epoch)
 }

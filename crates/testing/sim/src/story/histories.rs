@@ -4,7 +4,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_store::FakeDisk;
 use tidewater_types::block::BlockHeader;
-use tidewater_types::epoch::Lineage;
+use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::{Epoch, Height, NodeId, QUORUM, ReplicaId};
 
 use super::Story;
@@ -79,24 +79,16 @@ impl Story<'_> {
         Ok((backup, kept))
     }
 
-    pub(super) fn put_back(&mut self, replica: ReplicaId, backup: &[FakeDisk], lineage: Lineage) {
-        for (index, disk) in self.nodes_of(&[replica]).into_iter().zip(backup) {
-            (self.world.nodes[index].disk, self.world.nodes[index].lineage) = (disk.copy(), lineage);
-        }
-    }
-
     pub(super) fn wipe(&mut self, nodes: &[Index]) {
-        for &index in nodes {
-            self.world.nodes[index].swap_volumes(Default::default());
-        }
+        nodes.iter().for_each(|&index| self.world.nodes[index].wipe());
     }
 
-    /// The venue is lost twice, and begins one epoch from the same old copies each time, by a restore or by force.
+    /// The venue is lost twice, and begins one epoch from the same old copies of the operator's folder and the data each time, by a restore or by force.
     /// The first history may also get further. Then one of its replicas comes back. Nobody may follow it, or link with it until it has been wiped.
     fn begin_one_epoch_twice(&mut self, order: &[ReplicaId], is_forced: bool) -> Result<(), Failure> {
         let (backup, kept) = self.back_up(order)?;
         self.wait_until_ready()?;
-        let mut epoch = if is_forced { Epoch(1) } else { Epoch(0).after_restore() };
+        let mut plan = Plan::default();
         let (all, stray): (Vec<Index>, _) =
             ((0..self.world.nodes.len()).collect(), self.nodes_of(&order[6..]));
         let others: Vec<Index> = all.iter().copied().filter(|index| !stray.contains(index)).collect();
@@ -106,30 +98,34 @@ impl Story<'_> {
             self.wipe(lost);
             self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
             self.world.witness.forget_later_epochs();
+            // The first folder may have chosen another epoch before.
+            let is_further = round == 1 && self.world.scenario.seed % 36 < 18;
+            self.planned = Epoch(if is_further { 10 } else { 0 });
             if is_forced {
-                self.put_back(order[0], &backup, Lineage { begun: true, ..Lineage::default() });
-                self.nodes_of(&order[..1]).iter().for_each(|&index| self.world.nodes[index].is_forced = true);
+                self.put_back(order[0], &backup, Plan::default());
+                let old = Lineage { begun: true, ..Lineage::default() };
+                self.nodes_of(&order[..1]).iter().for_each(|&index| self.world.nodes[index].lineage = old);
+                plan = self.plan_a_forced_start(&order[..1]);
             } else {
-                let is_further = round == 1 && self.world.scenario.seed % 36 < 18;
-                let epoch = if is_further { epoch.after_restore() } else { Epoch(0).after_restore() };
-                let lineage = Lineage { epoch, backup: round, since: epoch, ..Lineage::default() };
-                order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
+                plan = self.plan_a_restore();
+                order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, plan));
+            }
+            lost.iter().for_each(|&index| self.world.hand_out(index, plan));
+            if is_forced {
+                self.carry_out(order[0]);
             }
             let first = self.nodes_of(&order[..if is_forced { QUORUM } else { 6 }]);
             self.start(&first);
-            // A forced start whose first term fails passes over an epoch.
-            self.wait_for("a block of a new epoch", |world, _| {
-                world.witness.newest.height.epoch() > Epoch(0)
-            })?;
-            epoch = self.world.witness.newest.height.epoch();
+            self.await_epoch(plan.epoch)?;
             self.start(&lost.iter().copied().filter(|index| !first.contains(index)).collect::<Vec<_>>());
             self.wait_for("the nodes to enter the epoch", |world, _| {
-                lost.iter().all(|&index| world.nodes[index].lineage.epoch == epoch)
+                lost.iter().all(|&index| world.nodes[index].lineage.epoch == plan.epoch)
             })?;
             if round == 1 {
-                self.settle_in(epoch)?;
+                self.settle_in(plan.epoch)?;
             }
         }
+        let epoch = plan.epoch;
         self.run_beats(3)?;
         let reached = self.world.nodes[stray[0]].lineage.epoch;
         if reached >= epoch {
@@ -138,6 +134,7 @@ impl Story<'_> {
             self.shut_out(order[6], &others)?;
         }
         self.wipe(&stray);
+        self.hand_out(plan);
         self.start(&stray);
         self.settle_in(epoch)
     }
@@ -172,11 +169,11 @@ impl Story<'_> {
 
         self.world.note(format_args!("all but replica {} are restored", order[6]));
         self.world.coverage.count("restores");
-        let (epoch, seventh) = (Epoch(0).after_restore(), self.nodes_of(&order[6..]));
+        let (plan @ Plan { epoch, .. }, seventh) = (self.plan_a_restore(), self.nodes_of(&order[6..]));
         self.stop(&everyone);
         self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
-        let lineage = Lineage { epoch, backup: 1, since: epoch, ..Lineage::default() };
-        order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
+        self.hand_out(plan);
+        order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, plan));
         let early = if self.world.random.random() { everyone.clone() } else { self.nodes_of(&order[..6]) };
         self.start(&early);
         self.await_epoch(epoch)?;
@@ -193,10 +190,8 @@ impl Story<'_> {
         let (survivors, missing) = (self.nodes_of(&order[..QUORUM]), self.nodes_of(&order[QUORUM..]));
         self.stop(&[&survivors[..], &missing[..]].concat());
         self.stop_trading();
-        self.world.note(format_args!("replicas {:?} force a start", &order[..QUORUM]));
         self.world.coverage.count("forced starts");
-        survivors.iter().for_each(|&index| self.world.nodes[index].is_forced = true);
-        self.start(&survivors);
+        self.begin_to_force(&order[..QUORUM], &[]);
         self.await_epoch(Epoch(1))?;
         self.start(&missing);
         self.settle_in(Epoch(1))
@@ -220,18 +215,12 @@ impl Story<'_> {
         self.world.coverage.count("forced starts that give up batches");
         self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
         self.wipe(&self.nodes_of(&order[count..]));
-        let (survivors, replacements) =
-            (self.nodes_of(&order[..count]), self.nodes_of(&order[count..QUORUM]));
         if self.world.random.random() {
-            self.start(&[&survivors[..], &replacements[..]].concat());
+            self.start(&self.nodes_of(&order[..QUORUM]));
             self.world.run_for(4 * beat_us)?;
-            self.stop(&survivors);
-        } else {
-            self.start(&replacements);
+            self.stop(&self.nodes_of(&order[..count]));
         }
-        survivors.iter().for_each(|&index| self.world.nodes[index].is_forced = true);
-        // The operator starts the survivors together.
-        survivors.iter().for_each(|&index| self.world.start_at(self.world.now_us(), index));
+        self.begin_to_force(&order[..count], &order[count..QUORUM]);
         self.wait_for("a block of a new epoch", |world, _| world.witness.newest.height.epoch() > Epoch(0))?;
         let height = self.world.witness.newest.height;
         if height.number() <= kept.height.number() {

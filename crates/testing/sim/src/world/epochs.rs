@@ -1,8 +1,8 @@
-//! What real nodes do about epochs: they link only within one, and start afresh when they hear of a newer.
+//! What real nodes do about epochs: they link only within one, and start afresh when they hear that the planned one has begun.
 
 use tidewater_store::FakeDisk;
-use tidewater_types::epoch::{EpochTag, Lineage, Stake};
-use tidewater_types::{NodeId, UnixMillis};
+use tidewater_types::epoch::{EpochTag, Lineage, Plan};
+use tidewater_types::{Epoch, NodeId};
 
 use super::World;
 use crate::node::{Index, Program};
@@ -14,31 +14,21 @@ impl World<'_> {
             return false;
         }
         let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.greeting(index)));
-        for (index, (id, Lineage { is_live, .. }), (peer, theirs)) in [(a, first, second), (b, second, first)]
-        {
-            let (mine, now) = (self.nodes[index].lineage, self.nodes[index].now(self.now_us()));
-            let committed = match &self.nodes[index].program {
-                Some(Program::Primary(primary)) => primary.committed_time(),
-                _ => 0,
-            };
-            let stake = Stake::new(Lineage { is_live, ..mine }, committed, now.wall_ms);
-            let lineage =
-                mine.after_hearing(id, peer, self.nodes[index].greetings.weigh(id, peer, theirs, stake));
-            if let (Some(Program::Primary(primary)), NodeId::Primary(_)) = (&self.nodes[index].program, peer)
-                && mine.has_voted_for(primary.voted_epoch(), theirs)
-            {
-                self.follow_commits(index, theirs.epoch_tag(), theirs.began);
-            } else if lineage.epoch > mine.epoch {
+        for (index, id, (peer, theirs)) in [(a, first.0, second), (b, second.0, first)] {
+            let mine = self.nodes[index].lineage;
+            let lineage = mine.after_hearing(self.nodes[index].plan, id, peer, theirs);
+            if lineage.epoch > mine.epoch {
                 self.start_afresh(index, lineage);
-            } else if !matches!(id, NodeId::Executor(_)) {
-                self.nodes[index].lineage.tag = lineage.tag;
-                self.nodes[index].lineage.began = lineage.began;
-                self.nodes[index].lineage.begun |= lineage.begun && id.replica().is_none();
-                if let (Some(Program::Primary(primary)), NodeId::Primary(peer)) =
-                    (&mut self.nodes[index].program, peer)
-                {
-                    primary.note_greeting(now, mine, peer, theirs);
-                }
+                continue;
+            }
+            // A replica that learns of the venue's birth only from its commits has the harder task.
+            if !matches!(id, NodeId::Executor(_)) && (id.replica().is_none() || mine.epoch > Epoch(0)) {
+                self.set_lineage(index, lineage);
+            }
+            if let (Some(Program::Primary(primary)), NodeId::Primary(peer)) =
+                (&mut self.nodes[index].program, peer)
+            {
+                primary.note_greeting(peer, theirs);
             }
         }
         first.1.is_with(second.1)
@@ -46,18 +36,42 @@ impl World<'_> {
 
     fn greeting(&self, index: Index) -> Lineage {
         let process = &self.nodes[self.index(self.nodes[index].process())];
-        let (node, now_us) = (&self.nodes[index], process.now(self.now_us()).mono_us);
-        match &process.program {
-            Some(Program::Primary(it)) => {
-                let visiting = it.visiting().filter(|_| node.id == node.process());
-                visiting.unwrap_or(node.lineage.as_greeting(it.is_live(now_us), it.vouches()))
+        let now_us = process.now(self.now_us()).mono_us;
+        let is_live = match &process.program {
+            Some(Program::Primary(it)) => it.is_live(now_us),
+            Some(Program::Relay(it)) => it.is_live(now_us),
+            _ => false,
+        };
+        Lineage { is_live, ..self.nodes[index].lineage }
+    }
+
+    /// Gives a node a cluster file with this `plan`. It may be running.
+    pub fn hand_out(&mut self, index: Index, plan: Plan) {
+        let node = &mut self.nodes[index];
+        node.plan = plan;
+        let (mine, is_running) = (node.lineage, node.program.is_some());
+        if matches!(node.id, NodeId::Gateway(_) | NodeId::Relay(_)) {
+            let lineage = if mine.begun { mine } else { Lineage::default() }.under(plan, node.id, false);
+            match is_running && !lineage.is_with(mine) {
+                true => self.start_afresh(index, lineage),
+                false => node.lineage = lineage,
             }
-            Some(Program::Relay(it)) => Lineage { is_live: it.is_live(now_us), ..node.lineage },
-            _ => node.lineage,
+        }
+        self.set_lineage(index, self.nodes[index].lineage);
+    }
+
+    /// For all nodes of its process.
+    fn set_lineage(&mut self, index: Index, lineage: Lineage) {
+        for near in self.process_of(index) {
+            let node = &mut self.nodes[near];
+            node.lineage = lineage;
+            if let Some(Program::Primary(primary)) = &mut node.program {
+                primary.note_history(lineage, node.plan);
+            }
         }
     }
 
-    pub(super) fn start_afresh(&mut self, index: Index, lineage: Lineage) {
+    fn start_afresh(&mut self, index: Index, lineage: Lineage) {
         let id = self.nodes[index].id;
         self.note(format_args!("{id} starts afresh in epoch {}", lineage.epoch));
         for index in self.process_of(index) {
@@ -73,17 +87,13 @@ impl World<'_> {
     }
 
     /// The primary at `index` has that `commit`.
-    pub(super) fn follow_commits(&mut self, index: Index, commit: EpochTag, time: UnixMillis) {
+    pub(super) fn follow_commits(&mut self, index: Index, commit: EpochTag) {
         let before = self.nodes[index].lineage;
-        let lineage =
-            before.after_commit(commit, time).expect("a primary has taken a rival history's commit");
+        let lineage = before.after_commit(commit).expect("a primary has taken a rival history's commit");
         if lineage == before {
             return;
         }
-        self.process_of(index).into_iter().for_each(|near| self.nodes[near].lineage = lineage);
-        if let Some(Program::Primary(primary)) = &mut self.nodes[index].program {
-            primary.note_history(lineage.epoch);
-        }
+        self.set_lineage(index, lineage);
         for near in self.process_of(index).into_iter().filter(|_| lineage.epoch > before.epoch) {
             for far in 0..self.nodes.len() {
                 if !self.may_stay_linked(near, far) {

@@ -6,7 +6,7 @@ use tidewater_types::{Micros, NodeId};
 
 use super::{Event, World};
 use crate::network::{Due, Flow, Packet, Sent, Session, Step};
-use crate::node::Index;
+use crate::node::{Index, Node};
 use crate::{MS, witness};
 
 const REDIAL_US: std::ops::Range<Micros> = 5 * MS..60 * MS;
@@ -75,9 +75,8 @@ impl World<'_> {
 
     pub(super) fn send(&mut self, from: Index, to: NodeId, message: Message) {
         if to == witness::ID {
-            let is_discarded = self.witness.gone_back.is_some()
-                && self.nodes[from].lineage.epoch.0 == 0
-                && self.nodes.iter().any(|node| node.lineage.backup != 0);
+            let has_ended = |node: &Node| Some(node.lineage.epoch) <= self.witness.gone_back;
+            let is_discarded = has_ended(&self.nodes[from]) && !self.nodes.iter().all(has_ended);
             if !is_discarded
                 && !self.witness.ignores(self.nodes[from].id)
                 && let Some(reply) = self.witness.receive(message)

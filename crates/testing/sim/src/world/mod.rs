@@ -286,14 +286,7 @@ impl<'a> World<'a> {
         match (program, id) {
             (Program::Executor(both), _) => self.witness.header(now_us, id, both.executor.header())?,
             (Program::Primary(primary), _) => {
-                node.survivors = primary.survivors();
-                if let Some((history, survivors)) = primary.found_history(now) {
-                    self.start_afresh(index, self.nodes[index].lineage.joining(history));
-                    self.nodes[index].survivors = survivors;
-                    return Ok(());
-                }
-                let date = primary.date(now.mono_us);
-                primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it, date))
+                primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it))
             }
             (Program::Gateway(_), NodeId::Gateway(gateway)) => self.serve_clients(index, gateway),
             _ => {}

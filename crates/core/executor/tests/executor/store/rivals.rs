@@ -12,7 +12,7 @@ use tidewater_executor::{Retention, Role};
 use tidewater_store::{FakeBucket, FakeDisk};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
-use tidewater_types::epoch::Lineage;
+use tidewater_types::epoch::Plan;
 use tidewater_types::query::market::MarketQuery;
 use tidewater_types::query::past::{Cursor, Lines, PastAnswer, PastQuery, Span};
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -29,6 +29,7 @@ const EPOCH: Epoch = Epoch(10);
 
 struct Restored {
     world: World,
+    plan: Plan,
     /// Until its node starts.
     backup: Option<FakeDisk>,
     /// What it has answered in the new epoch.
@@ -40,6 +41,10 @@ struct Restored {
 impl Restored {
     /// A venue trades for 12 s. Each of two restores then goes back to a backup from so many seconds into them.
     fn twice(backups_s: [u64; 2]) -> (Arc<FakeBucket>, [Self; 2]) {
+        Self::twice_in([EPOCH; 2], backups_s)
+    }
+
+    fn twice_in(epochs: [Epoch; 2], backups_s: [u64; 2]) -> (Arc<FakeBucket>, [Self; 2]) {
         let (mut before, store) = (World::with_venue(1, in_spans()), Arc::new(FakeBucket::default()));
         before.store = Some(store.clone());
         restart(&mut before);
@@ -49,20 +54,21 @@ impl Restored {
             before.trade_ms(1_000, 1);
             (before.node(NODE).disk.copy(), before.node(NODE).reported_snapshot)
         }));
-        let restore = |backup_s: u64| {
+        let restore = |(epoch, backup_s): (Epoch, u64)| {
             let (mut world, (disk, index)) = (World::new(0, in_spans()), &backups[backup_s as usize - 1]);
             (world.chain, world.batches, world.store) =
                 (before.chain.clone(), before.batches.clone(), before.store.clone());
             // The tag is drawn from the time.
             world.now_us = before.now_us + 2_000 * backup_s;
-            world.begin_epoch(*index, EPOCH.0);
+            world.begin_epoch(*index, epoch.0);
             world.now_us = before.now_us + 30_000;
-            world.lineage = Lineage { epoch: EPOCH, backup: backup_s as u32, ..Lineage::default() };
+            let plan = Plan { epoch, id: backup_s as u32, ..Plan::default() };
+            world.lineage = plan.lineage();
             let last = before.chain[*index as usize].height;
             let inherited = headers.iter().copied().filter(|it| it.height <= last).collect();
-            Self { world, backup: Some(disk.copy()), keys: Vec::new(), headers: Vec::new(), inherited }
+            Self { world, plan, backup: Some(disk.copy()), keys: Vec::new(), headers: Vec::new(), inherited }
         };
-        (store, backups_s.map(restore))
+        (store, [0, 1].map(|at| restore((epochs[at], backups_s[at]))))
     }
 
     fn trade(&mut self) {
@@ -152,8 +158,7 @@ fn a_drill_and_a_restore_in_one_epoch_each_keep_their_past_and_are_read_apart() 
             history.assert_served_by(NODE);
             for is_recent in [false, true] {
                 assert!(refusal(&store, Which::Only, is_recent).contains("2 histories"));
-                history
-                    .assert_is_in(read(&store, Which::Restored(history.world.lineage), is_recent).unwrap());
+                history.assert_is_in(read(&store, Which::Planned(history.plan), is_recent).unwrap());
             }
             assert_eq!(history.world.metric(NODE, "archive_store_damage_found_total"), 0.0);
         }
@@ -164,7 +169,7 @@ fn a_drill_and_a_restore_in_one_epoch_each_keep_their_past_and_are_read_apart() 
 fn a_drill_is_not_read_for_a_restore_that_has_yet_to_reach_the_store() {
     let (store, [mut drill, venue]) = Restored::twice([3, 11]);
     (0..8).for_each(|_| drill.trade());
-    let planned = Which::Restored(venue.world.lineage);
+    let planned = Which::Planned(venue.plan);
     assert!(refusal(&store, planned, false).contains("no block of epoch 10 yet"));
 }
 
@@ -218,7 +223,7 @@ fn an_attempt_in_which_the_last_release_mixed_two_histories_is_told_apart() {
         let (store, drill, mut venue) = drill_and_venue(backups);
         mix(&store);
         for is_recent in [false, true] {
-            for which in [Which::Restored(venue.world.lineage), Which::Attempt(0)] {
+            for which in [Which::Planned(venue.plan), Which::Attempt(0)] {
                 let name = format!("history-{:08x}", venue.world.next.seal.tag);
                 assert!(refusal(&store, which, is_recent).contains(&name));
             }
@@ -233,7 +238,7 @@ fn an_attempt_in_which_the_last_release_mixed_two_histories_is_told_apart() {
         venue.assert_served_by(ARCHIVE);
         venue.assert_is_in(Arc::new(venue.world.nodes[&ARCHIVE].disk.copy()));
         venue.assert_served_by(NODE);
-        venue.assert_is_in(read(&store, Which::Restored(venue.world.lineage), false).unwrap());
+        venue.assert_is_in(read(&store, Which::Planned(venue.plan), false).unwrap());
         let now = of_the_epoch(&store);
         assert!(mixed.iter().all(|(name, file)| now.get(name) == Some(file)));
     }
@@ -268,8 +273,8 @@ fn fills(world: &mut World, span: Span) -> Answer {
 }
 
 /// Two restores, and the cursor of the first one's last fill. The second has so many other records at the start of each block.
-fn rivals_cursor(others: usize) -> (Cursor, [World; 2]) {
-    let (_, [mut first, mut second]) = Restored::twice([4, 3]);
+fn rivals_cursor(epochs: [Epoch; 2], others: usize) -> (Cursor, [World; 2]) {
+    let (_, [mut first, mut second]) = Restored::twice_in(epochs, [4, 3]);
     (0..40).for_each(|_| first.trade());
     (0..36).for_each(|_| second.trade());
     for _ in 0..600 {
@@ -278,13 +283,13 @@ fn rivals_cursor(others: usize) -> (Cursor, [World; 2]) {
     }
     let newest = fills(&mut first.world, Span { newest_first: true, ..Span::default() });
     let Answer::Past(PastAnswer::Fills(page)) = newest else { panic!("{newest:?}") };
-    assert_eq!(page.rows[0].cursor.height.epoch(), EPOCH);
+    assert_eq!(page.rows[0].cursor.height.epoch(), epochs[0]);
     (page.rows[0].cursor, [first.world, second.world])
 }
 
 #[test]
 fn a_cursor_at_which_this_history_has_no_such_row_is_a_rivals() {
-    let (cursor, [mut own, mut rival]) = rivals_cursor(20);
+    let (cursor, [mut own, mut rival]) = rivals_cursor([EPOCH; 2], 20);
     let (account, span) = (AccountId(0), Span { after: Some(cursor), ..Span::default() });
     for query in [
         Query::Past(PastQuery::Fills { account, span }),
@@ -306,10 +311,13 @@ fn a_cursor_at_which_this_history_has_no_such_row_is_a_rivals() {
     assert!(matches!(fills(&mut own, after_an_order), Answer::Past(_)));
 }
 
+/// The operator's folder gives each an epoch of its own.
 #[test]
-#[should_panic(expected = "a rival's cursor is taken")]
-fn known_issue_a_fills_cursor_is_taken_by_a_rival_that_has_given_the_same_one() {
-    let (cursor, [_, mut rival]) = rivals_cursor(0);
+fn a_fills_cursor_is_refused_by_a_second_forced_start_that_has_a_fill_at_the_same_place() {
+    let (cursor, [_, mut rival]) = rivals_cursor([Epoch(1), Epoch(2)], 0);
+    let own = Cursor { height: cursor.height.in_epoch(Epoch(2)), ..cursor };
+    assert!(matches!(fills(&mut rival, Span { after: Some(own), ..Span::default() }), Answer::Past(_)));
+    rival.run_ms(100);
     let answer = fills(&mut rival, Span { after: Some(cursor), ..Span::default() });
     assert!(answer == Answer::Error(QueryError::EpochEnded), "a rival's cursor is taken");
 }

@@ -49,7 +49,7 @@ fn play(seed: u64) {
         restart(&mut history.world);
         history.assert_served_by(NODE);
         for is_recent in [false, true] {
-            history.assert_is_in(read(&store, Which::Restored(history.world.lineage), is_recent).unwrap());
+            history.assert_is_in(read(&store, Which::Planned(history.plan), is_recent).unwrap());
         }
         history.start_archive();
         history.assert_served_by(ARCHIVE);

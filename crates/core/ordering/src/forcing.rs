@@ -1,0 +1,123 @@
+//! A forced start: four replicas begin the epoch that the operator has planned, though they cannot prove that they have every
+//! commit.
+//!
+//! The plan names the *survivors*, whose data the epoch goes on from. Empty replicas make up the four.
+//!
+//! 1. Each survivor is *held*: it says and takes nothing until every other has greeted it with data of the same epoch. So no
+//!    chain spreads from a history that the operator did not mean, and the start leaves no survivor out.
+//! 2. A survivor with the best chain is elected by any four, and its first anchor seals a block in the planned epoch. That uses
+//!    the operator's word up.
+//! 3. If that term fails before four have caught up, the epoch may hold commits, and an empty replica may be one that has lost
+//!    them. So the next needs four that have forgotten nothing. Failing those, the operator plans another epoch.
+
+use tidewater_dag::quorum::Ballot;
+use tidewater_types::dag::{Replicas, Standing, Start};
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Epoch, Micros, NodeId, QUORUM, REPLICAS, ReplicaId};
+
+use crate::Primary;
+use crate::view::View;
+
+const PLAN_AGAIN: &str = "plan another forced start";
+
+#[derive(Default)]
+pub(crate) struct Forcing {
+    pub is_held: bool,
+    /// The epoch of each other primary's data, as it last greeted this one from the same history.
+    sources: [Option<Epoch>; REPLICAS],
+}
+
+impl Primary {
+    /// Another primary has greeted this one, which stays where it is.
+    pub fn note_greeting(&mut self, peer: ReplicaId, theirs: Lineage) {
+        let is_with = self.view.history.lineage.is_with(theirs);
+        self.view.forcing.sources[peer.index()] = is_with.then_some(theirs.since);
+    }
+}
+
+/// What a held survivor is waiting for. `None` once it may go on.
+pub(crate) fn hindrance(view: &View) -> Option<String> {
+    let (mine, survivors) = (view.history.lineage, view.history.plan.survivors);
+    if !mine.is_forcing() {
+        return None;
+    } else if !survivors.contains(view.me.index()) {
+        return Some(format!(
+            "`tidewater force-start` on this host. It was last run for epoch {}, and the cluster file has another plan",
+            mine.epoch
+        ));
+    } else if view.chain.is_unborn() {
+        return Some(format!(
+            "its data, since it is named as a survivor and its log is empty. Mount its disk, or {PLAN_AGAIN} with replica {} lost",
+            view.me
+        ));
+    }
+    let others = ReplicaId::all().filter(|&it| it != view.me && survivors.contains(it.index()));
+    let (other, source) = others
+        .map(|it| (it, view.forcing.sources[it.index()]))
+        .filter(|&(_, source)| source != Some(mine.since))
+        .max_by_key(|&(_, source)| source)?;
+    let primary = NodeId::Primary(other);
+    Some(match source {
+        None => format!(
+            "{primary}, which is named as a survivor. Run `tidewater force-start` on its host, and start it. If it is gone, \
+             {PLAN_AGAIN} with replica {other} lost"
+        ),
+        Some(source) if source == mine.epoch => format!(
+            "the data of {primary}, which is named as a survivor and has none. Mount its disk, or {PLAN_AGAIN} with replica \
+             {other} lost"
+        ),
+        Some(source) => format!(
+            "a choice between two histories: this replica's data is of epoch {}, and that of {primary} of epoch {source}. To \
+             make it, {PLAN_AGAIN}, and name as lost the replicas of the one to give up",
+            mine.since
+        ),
+    })
+}
+
+/// Whether this replica is a survivor, and has yet to see any anchor of the planned epoch.
+pub(crate) fn is_first_try(view: &View) -> bool {
+    view.history.lineage.is_forcing() && view.history.is_ahead_of(&view.chain)
+}
+
+/// Whether the planned epoch has had a term, and no four have caught up in it.
+fn is_interrupted(view: &View) -> bool {
+    view.chain.tip().start == Start::Forced && !view.history.is_ahead_of(&view.chain)
+}
+
+/// Whether these `ballots` may elect this replica by force.
+pub(crate) fn may_force(ballots: &[Option<Ballot>], view: &View) -> bool {
+    let has_forgotten_nothing = |(ballot, member): &(&Option<Ballot>, _)| {
+        ballot.is_some_and(|it| it.standing != Standing::Blank || it.incarnation == *member)
+    };
+    let sound = ballots.iter().zip(view.chain.tip().members).filter(has_forgotten_nothing);
+    is_first_try(view) || is_interrupted(view) && sound.count() >= QUORUM
+}
+
+/// The survivors that are out of reach.
+pub(crate) fn awaited(now_us: Micros, view: &View) -> Replicas {
+    let heard = view.peers.heard(now_us).map(|it| it.author).chain([view.me]);
+    view.history.plan.survivors - heard.map(ReplicaId::index).collect()
+}
+
+/// What a primary with no leader is waiting for, if it is in a forced start.
+pub(crate) fn complaint(now_us: Micros, view: &View) -> Option<String> {
+    let (history, in_reach) = (view.history, view.peers.heard(now_us).count() + 1);
+    if is_interrupted(view) {
+        return Some(format!(
+            "a leader: the forced start was interrupted before four replicas had caught up, and {in_reach} are in reach. Start \
+             all that took part. If an empty one has restarted, {PLAN_AGAIN}"
+        ));
+    } else if history.lineage.begun || history.plan.survivors == Replicas::NONE {
+        return None;
+    }
+    let epoch = history.plan.epoch;
+    Some(match awaited(now_us, view).iter().next() {
+        Some(survivor) => {
+            format!("the forced start of epoch {epoch}, which needs primary-{survivor}, a survivor")
+        }
+        None => format!(
+            "the forced start of epoch {epoch}, which needs four replicas and has {in_reach}. Empty ones will do: replace a \
+             lost machine, or run `tidewater force-start` on one that is back"
+        ),
+    })
+}

@@ -1,0 +1,128 @@
+//! `tidewater force-start`.
+//!
+//! In the operator's folder it chooses the new epoch, and writes that and the survivors into the cluster file. In a host's folder it
+//! marks each primary there as being in that epoch, with its data or without. Workers follow their primaries. No data is touched
+//! until a node starts.
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_config::{ClusterFile, NamedEpoch};
+use tidewater_types::epoch::{Lineage, Plan};
+use tidewater_types::{Epoch, NodeId, ReplicaId};
+
+use crate::data::Data;
+use crate::marks::Marks;
+use crate::planning::{self, hand_over, nodes_here};
+
+const PLAN_FIRST: &str =
+    "Run `tidewater force-start --lost` in the operator's folder, and copy its cluster.toml here";
+
+/// A stopped primary of this folder.
+struct Stopped {
+    replica: ReplicaId,
+    data: Data,
+    marks: Marks,
+    lineage: Lineage,
+}
+
+/// The cluster file that has the plan, and the replicas of this folder for which it was carried out.
+pub type Forced = (ClusterFile, Vec<ReplicaId>);
+
+/// Plans a start without the `lost` replicas' data. Epochs up to `used` are known to be taken.
+pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], used: Epoch) -> Result<Forced> {
+    let survivors = Vec::from_iter(ReplicaId::all().filter(|it| !lost.contains(it)));
+    ensure!(
+        !survivors.is_empty(),
+        "a forced start needs one replica's data. With none, use `tidewater restore`"
+    );
+    let here = stopped_primaries(cluster)?;
+    here.iter().filter(|it| survivors.contains(&it.replica)).try_for_each(Stopped::check_data)?;
+    let known = here.iter().map(|it| it.lineage.epoch).fold(used, Epoch::max);
+    let epoch = NamedEpoch {
+        number: planning::choose_epoch(cluster, known, Epoch::next)?,
+        id: planning::draw_id(),
+        tag: 0,
+        planned_ms: planning::time_of_plan(cluster),
+        survivors,
+    };
+    let cluster = ClusterFile { epoch: Some(epoch), ..cluster.clone() };
+    cluster.save_for_all_hosts()?;
+    mark(cluster, &here)
+}
+
+/// Carries out the cluster file's plan on a host.
+pub fn carry_out(cluster: &ClusterFile) -> Result<Forced> {
+    let (plan, path) = (cluster.plan(), cluster.folder.cluster_file());
+    ensure!(plan.survivors.count() > 0, "{} names no forced start. {PLAN_FIRST}", path.display());
+    let here = stopped_primaries(cluster)?;
+    for primary @ Stopped { replica, lineage, .. } in &here {
+        if lineage.epoch >= plan.epoch && !lineage.is_with(plan.lineage()) {
+            bail!(
+                "{} plans epoch {}, and primary-{replica} has already been in another history, of epoch {epoch}. If that \
+                 file is old, copy the present one here. If not, plan again with `--after-epoch {epoch}`",
+                path.display(),
+                plan.epoch,
+                epoch = lineage.epoch
+            );
+        }
+        if plan.survivors.contains(replica.index()) {
+            ensure!(
+                !(lineage.is_with(plan.lineage()) && lineage.begun),
+                "the forced start in {} has already begun epoch {}, and primary-{replica} needs only to be started. Another \
+                 takes a new plan. {PLAN_FIRST}",
+                path.display(),
+                plan.epoch
+            );
+            primary.check_data()?;
+            ensure!(
+                lineage.since < plan.epoch,
+                "replica {replica} is named as a survivor, and has started with no data. Mount its disk, or plan the start \
+                 with replica {replica} lost"
+            );
+        }
+    }
+    mark(cluster.clone(), &here)
+}
+
+fn stopped_primaries(cluster: &ClusterFile) -> Result<Vec<Stopped>> {
+    let replicas = ReplicaId::all().filter(|&it| nodes_here(cluster).any(|node| node == NodeId::Primary(it)));
+    let open = |replica| {
+        let node = NodeId::Primary(replica);
+        let data = Data::lock(cluster, node).context("stop every primary here first")?;
+        hand_over(cluster, node).context("cannot give the data folder to the owner of the host's folder")?;
+        data.check_owner()?;
+        let marks = Marks::of(&cluster.folder, node);
+        Ok(Stopped { replica, lineage: marks.lineage_with([&data])?, data, marks })
+    };
+    replicas.map(open).collect()
+}
+
+fn mark(cluster: ClusterFile, here: &[Stopped]) -> Result<Forced> {
+    for primary in here {
+        primary.enter(cluster.plan())?;
+        hand_over(&cluster, NodeId::Primary(primary.replica))
+            .context("cannot give the marks to the owner of the host's folder")?;
+    }
+    Ok((cluster, here.iter().map(|it| it.replica).collect()))
+}
+
+impl Stopped {
+    fn check_data(&self) -> Result<()> {
+        ensure!(
+            !self.data.is_empty()?,
+            "replica {0} is named as a survivor, and {1} is empty. Mount its disk, or plan the start with replica {0} lost",
+            self.replica,
+            self.data.path.display()
+        );
+        Ok(())
+    }
+
+    fn enter(&self, plan: Plan) -> Result<()> {
+        if self.lineage.is_with(plan.lineage()) {
+            Ok(())
+        } else if plan.survivors.contains(self.replica.index()) {
+            self.marks.set_lineage(self.lineage.surviving_into(plan))
+        } else {
+            self.marks.set_stored(0).and_then(|()| self.marks.set_lineage(plan.lineage()))
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Forced starts: planned, carried out, given up, and given bad input.
+
+use std::fs;
+
+use tidewater_types::{Epoch, FollowerId, GatewayId, NodeId};
+
+use crate::deployment::{Deployment, in_replicas};
+use crate::history::primary;
+use crate::support::{all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed};
+
+const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
+const FOLLOWER: NodeId = NodeId::Follower(FollowerId(0));
+
+impl Deployment {
+    /// Deletes the data and the marks on the host of a stopped node.
+    fn wipe(&self, node: NodeId) {
+        let folders = ["data", "marks"].map(|name| self.folder_of(node).path().join(name));
+        folders.iter().filter(|it| it.exists()).for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
+
+    /// Starts these replicas, the gateway and the follower, and waits until just those are ready.
+    fn trade_with(&mut self, replicas: &[u8]) {
+        self.start(|node| node.replica().is_none() || in_replicas(replicas)(node), "");
+        await_status(self.dir.path(), |status| status["ready_nodes"] == 4 * replicas.len() + 2);
+    }
+
+    fn epoch_of(&self, node: NodeId) -> Option<u16> {
+        let metrics = self.admin(node, "metrics").1;
+        let line = metrics.lines().find(|line| line.starts_with("tidewater_epoch{"))?;
+        Some(line.rsplit(' ').next()?.parse::<f64>().ok()? as u16)
+    }
+}
+
+#[test]
+fn machines_of_a_forced_start_that_was_given_up_take_in_no_empty_replica_and_no_gateway() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let (dir, strays) = (venue.dir.path().to_owned(), [0, 1, 2]);
+    venue.await_marks();
+    venue.stop(|_| true);
+    venue.force(&[0], &[1, 2, 3]);
+    venue.trade_with(&[0, 1, 2, 3]);
+    venue.deposit(50);
+    let (_, undone) = venue.account();
+    assert!(fail(&dir, "force-start --after-epoch 1 --lost 0,1,2,3").contains("needs no forced start"));
+    let readmits = r#"tidewater_readmits_with_three{node="primary-0"} 1.0"#;
+    eventually("a strike", || venue.admin(primary(0), "metrics").1.contains(readmits));
+
+    // The three run on, and would take a fourth in. It is alone with them at first.
+    venue.stop(|node| !in_replicas(&strays)(node));
+    [primary(3), GATEWAY].into_iter().for_each(|node| venue.wipe(node));
+    venue.force(&[4, 5, 6], &[]);
+    venue.hand_out(in_replicas(&[3]));
+    venue.start(|node| node.replica().is_none() || in_replicas(&[3])(node), "");
+    venue.await_problem("primary-0 is in epoch 1, and this node in 2");
+    assert_eq!([primary(3), GATEWAY, FOLLOWER].map(|node| venue.epoch_of(node)), [Some(2); 3]);
+
+    venue.start(in_replicas(&[4, 5, 6]), "");
+    // The follower has only the three for upstreams, and takes nothing from them.
+    await_status(&dir, |status| status["ready_nodes"] == 4 * 4 + 1);
+    venue.deposit(7);
+    let (balance, height) = venue.account();
+    assert_eq!((balance.as_str(), height.epoch(), undone.epoch()), ("107", Epoch(2), Epoch(1)));
+    assert!(fail(&dir, &format!("block {undone} --as operator")).contains("epoch"));
+    venue.await_problem("the venue's history, of epoch 2. It is in epoch 1");
+
+    venue.hand_out(|_| true);
+    await_status(&dir, all_agree);
+    assert_eq!(venue.account().0, "107");
+    assert!(venue.folder_of(primary(0)).data(primary(0)).join("discarded-epoch-1").exists());
+}
+
+#[test]
+fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);
+    venue.await_marks();
+    venue.stop(|_| true);
+    (0..7).for_each(|it| fs::rename(data(&venue, it, "data"), data(&venue, it, "unmounted")).unwrap());
+    venue.plan("force-start --after-epoch 0 --lost 3,4,5,6");
+    venue.hand_out(in_replicas(&[0]));
+    assert!(fail(venue.folder_of(primary(0)).path(), "force-start").contains("Mount its disk"));
+
+    // Now they have logs, with nothing in them.
+    venue.start(|_| true, "");
+    eventually("the cause", || venue.admin(primary(0), "ready").1.contains("volume is not mounted"));
+    venue.assert_no_venue_begins();
+    venue.stop(|_| true);
+    venue.force(&[0, 1, 2], &[3]);
+    venue.start(in_replicas(&[0, 1, 2, 3]), "");
+    venue.await_problem("named as a survivor and its log is empty");
+    venue.stop(|_| true);
+
+    for number in 0..3 {
+        fs::remove_dir_all(data(&venue, number, "data")).unwrap();
+        fs::rename(data(&venue, number, "unmounted"), data(&venue, number, "data")).unwrap();
+    }
+    venue.trade_with(&[0, 1, 2, 3]);
+    let (balance, height) = venue.account();
+    assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(2)));
+    venue.hand_out(|_| true);
+    venue.start(in_replicas(&[4, 5, 6]), "");
+    await_status(venue.dir.path(), all_agree);
+}
+
+#[test]
+fn a_plan_waits_for_its_survivors_can_be_mended_and_is_used_once() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(primary(0)));
+    for (folder, words, cause) in [
+        (&*dir, "force-start --after-epoch 0", "name the replicas whose data is gone"),
+        (&*dir, "force-start --lost 6", "Add `--after-epoch N`"),
+        (host.path(), "force-start --lost 6", "is for the operator's folder"),
+        (host.path(), "force-start", "names no forced start"),
+    ] {
+        assert!(fail(folder, words).contains(cause), "{words}");
+    }
+    venue.await_marks();
+    venue.stop(|_| true);
+    assert!(fail(&dir, "force-start --after-epoch 0 --lost 0,1,2,3,4,5,6").contains("tidewater restore"));
+    let old = command(host.path(), "node primary-0 --force-start").output().unwrap();
+    assert!(String::from_utf8_lossy(&old.stderr).contains("tidewater force-start --lost"), "{old:?}");
+
+    // Replica 1 is gone too, after all.
+    venue.force(&[0, 1], &[2, 3, 4]);
+    venue.start(in_replicas(&[0, 2, 3, 4]), "");
+    venue.await_problem("primary-1, which is named as a survivor");
+    assert!(fail(host.path(), "force-start").contains("stop every primary here first"));
+    venue.stop(|_| true);
+    venue.force(&[0], &[2, 3, 4]);
+    venue.trade_with(&[0, 2, 3, 4]);
+    let (balance, height) = venue.account();
+    assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(2)));
+
+    venue.stop(|_| true);
+    assert!(fail(host.path(), "force-start").contains("has already begun epoch 2"));
+    venue.start(in_replicas(&[0, 2, 3, 4]), "");
+    venue.await_problem("a leader: 4 of 7 replicas are in reach");
+}
+
+#[test]
+fn a_plan_that_was_not_needed_is_given_up_and_costs_no_data() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    venue.await_marks();
+    venue.stop(|node| node.replica().is_some());
+    assert!(fail(&dir, "keep-epoch").contains("no four replicas"));
+    let before = fs::read_to_string(dir.join("cluster.toml")).unwrap();
+    succeed(&dir, "force-start --after-epoch 0 --lost 2,3,4,5,6");
+    venue.start(|node| node.replica().is_some(), "");
+    await_status(&dir, |status| status["warnings"].to_string().contains("tidewater keep-epoch"));
+
+    assert!(succeed(&dir, "keep-epoch").contains("now names epoch 0"));
+    assert_eq!(fs::read_to_string(dir.join("cluster.toml")).unwrap(), before);
+    await_status(&dir, all_agree);
+    venue.deposit(1);
+    assert_eq!(venue.account().0, "101");
+}
