@@ -37,7 +37,7 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
     let is_primary = |node| matches!(node, NodeId::Primary(_));
     venue.edit_list("snapshot_every_ms = 2000", "snapshot_every_ms = 2000, discard_beyond_mb = 1");
     venue.stop(is_primary);
-    venue.start(is_primary, "");
+    venue.start(is_primary);
     await_status(&dir, all_agree);
     let has_discarded = |venue: &Deployment, node| {
         let metrics = venue.admin(node, "metrics").1;
@@ -52,7 +52,7 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
         (format!("'{}', archive = true }}", host(100)), format!("'{}', archive = true", host(101)));
     venue.stop(|node| node == OLD);
     venue.edit_list(&old, &format!("{old}, {{ number = 1, region = 0, host = {new} }}"));
-    venue.start(|node| node == NEW, "");
+    venue.start(|node| node == NEW);
     let lacks =
         |status: &serde_json::Value| status["problems"].to_string().contains("lacks the blocks before");
     await_status(&dir, lacks);
@@ -61,7 +61,7 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
     venue.edit_list(", archive_from = 1000000", "");
     await_status(&dir, lacks);
 
-    venue.start(|node| node == OLD, "");
+    venue.start(|node| node == OLD);
     eventually("a healthy venue", || venue.is_healthy());
     venue.stop(|node| node == OLD);
     let verified = succeed(venue.folder_of(NEW).path(), "verify data/follower-1 --to 2");
@@ -90,7 +90,7 @@ fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
     venue.stop(|node| node == OLD);
     let keys =
         [("AWS_ACCESS_KEY_ID", "the-archive"), ("AWS_SECRET_ACCESS_KEY", "for-this-test"), ("NO_PROXY", "*")];
-    venue.start_with(|node| node == OLD, "", &keys);
+    venue.start_with(|node| node == OLD, &keys);
     let request = requests.recv_timeout(PATIENCE).expect("the follower asks the store");
     let parts = ["GET /record?", "live%2Fvenue-", "epoch-0000", "Credential=the-archive/"];
     assert!(parts.iter().all(|part| request.contains(part)), "{request}");
@@ -102,7 +102,7 @@ fn an_archive_that_loses_its_setting_does_not_start_until_its_mark_is_removed() 
     venue.stop(|node| node == OLD);
     let said = venue.edit_list(", archive = true", "");
     let (folder, log) = (venue.folder_of(OLD), venue.dir.path().join("follower-0.log"));
-    venue.start(|node| node == OLD, "");
+    venue.start(|node| node == OLD);
     let mut exit = None;
     eventually("the follower stop", || {
         exit = venue.nodes.get_mut(&OLD).unwrap().0.try_wait().unwrap();
@@ -113,6 +113,6 @@ fn an_archive_that_loses_its_setting_does_not_start_until_its_mark_is_removed() 
     assert!(said.contains("follower-0 is no longer an archive"), "{said}");
 
     fs::remove_file(mark).unwrap();
-    venue.start(|node| node == OLD, "");
+    venue.start(|node| node == OLD);
     await_status(venue.dir.path(), all_agree);
 }

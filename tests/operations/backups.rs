@@ -87,7 +87,7 @@ fn a_replica_that_was_stopped_in_any_order_starts_the_venue_even_from_a_read_onl
         venue.restore_everywhere(&backup);
         let restored = files_in(&venue.folder_of(PRIMARY).data(PRIMARY));
         assert!(restored.iter().all(|file| !file.metadata().unwrap().permissions().readonly()));
-        venue.start(|_| true, "");
+        venue.start(|_| true);
         await_status(venue.dir.path(), all_agree);
         assert_eq!(venue.account().0, (100 + round).to_string());
     }
@@ -309,7 +309,7 @@ fn a_replica_that_never_caught_up_makes_no_backup() {
     let host = venue.folder_of(PRIMARY);
     venue.stop(|_| true);
     fs::remove_dir_all(host.path().join("data")).unwrap();
-    venue.start(in_replicas(&[4]), "");
+    venue.start(in_replicas(&[4]));
     let executor = host.data(NodeId::Executor(ReplicaId(4)));
     let holds = |folder: &Path, prefix: &str| {
         let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
@@ -387,7 +387,7 @@ fn shelved_pieces_are_verified_backed_up_and_restored() {
     assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
     venue.restore_everywhere(&copy);
     assert_eq!(number_after("blocks 1 to ", &succeed(&host, "verify data/executor-4")), archived);
-    venue.start(|_| true, "");
+    venue.start(|_| true);
     await_status(&dir, all_agree);
     assert_eq!(venue.account().0, "101");
 }

@@ -12,7 +12,7 @@ const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
 impl Deployment {
     fn stop_and_start(&mut self, which: impl Fn(NodeId) -> bool) {
         self.stop(&which);
-        self.start(which, "");
+        self.start(which);
     }
 
     /// Waits until `status` has one problem, which is the gateway's and has these words.

@@ -25,7 +25,7 @@ pub fn ahead(dir: &Path, seconds: u64) -> [(&'static str, String); 2] {
 impl Deployment {
     fn start_ahead(&mut self, seconds: u64) {
         let env = ahead(self.dir.path(), seconds);
-        self.start_with(|_| true, "", &env.each_ref().map(|(name, value)| (*name, value.as_str())));
+        self.start_with(|_| true, &env.each_ref().map(|(name, value)| (*name, value.as_str())));
         await_status(self.dir.path(), |status| {
             status["orders"]["cause"].as_str().is_some_and(|it| !NOT_UP.contains(&it))
         });
@@ -75,7 +75,7 @@ fn clocks_that_are_a_year_ahead_at_a_start_leave_no_trace_and_a_small_lead_is_ea
     for replica in 0..7 {
         let is_its = |node| node == NodeId::Primary(tidewater_types::ReplicaId(replica));
         venue.stop(is_its);
-        venue.start(is_its, "");
+        venue.start(is_its);
         await_status(&dir, |status| status["replicas"][usize::from(replica)]["height"].is_u64());
         eventually("it to catch up", || {
             let primary = NodeId::Primary(tidewater_types::ReplicaId(replica));

@@ -37,7 +37,7 @@ fn a_replica_is_replaced_at_another_address_and_then_carries_the_quorum() {
     venue.set_capacity(111_000);
 
     venue.cluster = init(venue.dir.path(), [0, 50, 2, 3, 4, 5, 6]);
-    venue.start(in_replicas(&[1]), "");
+    venue.start(in_replicas(&[1]));
     await_status(venue.dir.path(), all_agree);
 
     venue.stop(in_replicas(&[0, 2, 3]));
@@ -58,7 +58,7 @@ fn a_rolling_restart_under_load_breaks_no_safety_promise() {
 
     let mut restart = |which: &dyn Fn(NodeId) -> bool| {
         venue.stop(which);
-        venue.start(which, "");
+        venue.start(which);
         await_status(&dir, all_agree);
     };
     (0..7).for_each(|replica| restart(&in_replicas(&[replica])));
@@ -84,7 +84,7 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
     venue.stop(|node| node.replica().is_some());
 
     let (survivors, primary) = ([0, 1, 2, 3], NodeId::Primary(ReplicaId(0)));
-    venue.start(in_replicas(&survivors), "");
+    venue.start(in_replicas(&survivors));
     await_status(venue.dir.path(), |status| {
         status["problems"].to_string().contains("4 of 7 replicas are in reach")
     });
@@ -99,7 +99,7 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
     eventually("a ready primary", || venue.admin(primary, "ready") == (200, "ok\n".to_owned()));
 
     // They stay out until they have the cluster file, and then need no restart.
-    venue.start(in_replicas(&[4, 5, 6]), "");
+    venue.start(in_replicas(&[4, 5, 6]));
     venue.await_problem("the epoch that its cluster file names, which here is 0");
     venue.hand_out(|_| true);
     await_status(venue.dir.path(), all_agree);

@@ -43,7 +43,7 @@ impl Deployment {
         let dir = tempfile::tempdir().unwrap();
         let mut venue =
             Self { nodes: BTreeMap::new(), cluster: init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), dir };
-        venue.start(|_| true, "");
+        venue.start(|_| true);
         await_status(venue.dir.path(), all_agree);
         venue
     }
@@ -54,14 +54,13 @@ impl Deployment {
         self.cluster.folder.host(host)
     }
 
-    pub fn start(&mut self, which: impl Fn(NodeId) -> bool, primary_flags: &str) {
-        self.start_with(which, primary_flags, &[]);
+    pub fn start(&mut self, which: impl Fn(NodeId) -> bool) {
+        self.start_with(which, &[]);
     }
 
-    pub fn start_with(&mut self, which: impl Fn(NodeId) -> bool, primary_flags: &str, env: &[(&str, &str)]) {
+    pub fn start_with(&mut self, which: impl Fn(NodeId) -> bool, env: &[(&str, &str)]) {
         for node in self.cluster.processes().filter(|&node| which(node)) {
-            let flags = if matches!(node, NodeId::Primary(_)) { primary_flags } else { "" };
-            let mut command = command(self.folder_of(node).path(), &format!("node {node}{flags}"));
+            let mut command = command(self.folder_of(node).path(), &format!("node {node}"));
             let log = File::options()
                 .create(true)
                 .append(true)

@@ -1,10 +1,11 @@
 //! Forced starts: planned, carried out, given up, and given bad input.
 
 use std::fs;
+use std::net::TcpStream;
 
 use tidewater_types::{Epoch, FollowerId, GatewayId, NodeId};
 
-use crate::deployment::{Deployment, in_replicas};
+use crate::deployment::{Deployment, in_replicas, init};
 use crate::history::primary;
 use crate::support::{all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed};
 
@@ -20,11 +21,13 @@ impl Deployment {
 
     /// Starts these replicas, the gateway and the follower, and waits until just those are ready.
     fn trade_with(&mut self, replicas: &[u8]) {
-        self.start(|node| node.replica().is_none() || in_replicas(replicas)(node), "");
+        self.start(|node| node.replica().is_none() || in_replicas(replicas)(node));
         await_status(self.dir.path(), |status| status["ready_nodes"] == 4 * replicas.len() + 2);
     }
 
     fn epoch_of(&self, node: NodeId) -> Option<u16> {
+        let address = self.cluster.admin_address(node).to_string();
+        eventually("its admin port", || TcpStream::connect(&address).is_ok());
         let metrics = self.admin(node, "metrics").1;
         let line = metrics.lines().find(|line| line.starts_with("tidewater_epoch{"))?;
         Some(line.rsplit(' ').next()?.parse::<f64>().ok()? as u16)
@@ -50,11 +53,11 @@ fn machines_of_a_forced_start_that_was_given_up_take_in_no_empty_replica_and_no_
     [primary(3), GATEWAY].into_iter().for_each(|node| venue.wipe(node));
     venue.force(&[4, 5, 6], &[]);
     venue.hand_out(in_replicas(&[3]));
-    venue.start(|node| node.replica().is_none() || in_replicas(&[3])(node), "");
+    venue.start(|node| node.replica().is_none() || in_replicas(&[3])(node));
     venue.await_problem("primary-0 is in epoch 1, and this node in 2");
     assert_eq!([primary(3), GATEWAY, FOLLOWER].map(|node| venue.epoch_of(node)), [Some(2); 3]);
 
-    venue.start(in_replicas(&[4, 5, 6]), "");
+    venue.start(in_replicas(&[4, 5, 6]));
     // The follower has only the three for upstreams, and takes nothing from them.
     await_status(&dir, |status| status["ready_nodes"] == 4 * 4 + 1);
     venue.deposit(7);
@@ -81,12 +84,12 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
     assert!(fail(venue.folder_of(primary(0)).path(), "force-start").contains("Mount its disk"));
 
     // Now they have logs, with nothing in them.
-    venue.start(|_| true, "");
-    eventually("the cause", || venue.admin(primary(0), "ready").1.contains("volume is not mounted"));
+    venue.start(|_| true);
+    venue.await_problem("volume is not mounted");
     venue.assert_no_venue_begins();
     venue.stop(|_| true);
     venue.force(&[0, 1, 2], &[3]);
-    venue.start(in_replicas(&[0, 1, 2, 3]), "");
+    venue.start(in_replicas(&[0, 1, 2, 3]));
     venue.await_problem("named as a survivor and its log is empty");
     venue.stop(|_| true);
 
@@ -98,7 +101,7 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
     let (balance, height) = venue.account();
     assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(2)));
     venue.hand_out(|_| true);
-    venue.start(in_replicas(&[4, 5, 6]), "");
+    venue.start(in_replicas(&[4, 5, 6]));
     await_status(venue.dir.path(), all_agree);
 }
 
@@ -120,20 +123,23 @@ fn a_plan_waits_for_its_survivors_can_be_mended_and_is_used_once() {
     let old = command(host.path(), "node primary-0 --force-start").output().unwrap();
     assert!(String::from_utf8_lossy(&old.stderr).contains("tidewater force-start --lost"), "{old:?}");
 
-    // Replica 1 is gone too, after all.
+    // The first plan has the wrong replica. Replica 1 is gone too, after all.
+    venue.force(&[1], &[0]);
     venue.force(&[0, 1], &[2, 3, 4]);
-    venue.start(in_replicas(&[0, 2, 3, 4]), "");
+    venue.start(in_replicas(&[0, 2, 3, 4]));
     venue.await_problem("primary-1, which is named as a survivor");
     assert!(fail(host.path(), "force-start").contains("stop every primary here first"));
     venue.stop(|_| true);
     venue.force(&[0], &[2, 3, 4]);
     venue.trade_with(&[0, 2, 3, 4]);
     let (balance, height) = venue.account();
-    assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(2)));
+    assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(3)));
+    let plan = init(&dir, [0, 1, 2, 3, 4, 5, 6]).plan();
+    assert_eq!((plan.epoch, plan.survivors.count()), (Epoch(3), 1));
 
     venue.stop(|_| true);
-    assert!(fail(host.path(), "force-start").contains("has already begun epoch 2"));
-    venue.start(in_replicas(&[0, 2, 3, 4]), "");
+    assert!(fail(host.path(), "force-start").contains("has already begun epoch 3"));
+    venue.start(in_replicas(&[0, 2, 3, 4]));
     venue.await_problem("a leader: 4 of 7 replicas are in reach");
 }
 
@@ -146,7 +152,7 @@ fn a_plan_that_was_not_needed_is_given_up_and_costs_no_data() {
     assert!(fail(&dir, "keep-epoch").contains("no four replicas"));
     let before = fs::read_to_string(dir.join("cluster.toml")).unwrap();
     succeed(&dir, "force-start --after-epoch 0 --lost 2,3,4,5,6");
-    venue.start(|node| node.replica().is_some(), "");
+    venue.start(|node| node.replica().is_some());
     await_status(&dir, |status| status["warnings"].to_string().contains("tidewater keep-epoch"));
 
     assert!(succeed(&dir, "keep-epoch").contains("now names epoch 0"));

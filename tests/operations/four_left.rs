@@ -26,11 +26,11 @@ fn each_of_the_last_four_restarts_and_the_record_verifies_once_the_others_are_ba
         if replica == 2 {
             fs::remove_dir_all(venue.folder_of(primary(replica)).path().join("data")).unwrap();
         }
-        venue.start(in_replicas(&[replica]), "");
+        venue.start(in_replicas(&[replica]));
         await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
         venue.deposit(1);
     }
-    venue.start(in_replicas(&[4, 5, 6]), "");
+    venue.start(in_replicas(&[4, 5, 6]));
     let status = await_status(venue.dir.path(), all_agree);
     assert_eq!(status["builds"][0]["version"], env!("CARGO_PKG_VERSION"));
     assert_eq!(status["nodes"], status["builds"][0]["nodes"].as_array().unwrap().len());

@@ -118,7 +118,7 @@ impl Deployment {
         let words = "force-start --after-epoch 0 --lost 4,5,6";
         assert!(command(self.dir.path(), words).envs(env.iter().copied()).output().unwrap().status.success());
         survivors.iter().for_each(|&it| _ = succeed(self.folder_of(primary(it)).path(), "force-start"));
-        self.start_with(|node| survivors.iter().any(|&it| node == primary(it)), "", env);
+        self.start_with(|node| survivors.iter().any(|&it| node == primary(it)), env);
     }
 
     /// Follows the commands under `heading` in the manual, on the hosts of the nodes that `reach` picks.
@@ -133,7 +133,7 @@ impl Deployment {
             let line = line.replace("/backups", dir.to_str().unwrap()).replace("--dir venue", "--dir .");
             match line.split_once(' ').unwrap() {
                 ("systemctl", "stop 'tidewater@*'") => self.stop(&reach),
-                ("systemctl", "start --all 'tidewater@*'") => self.start(&reach, ""),
+                ("systemctl", "start --all 'tidewater@*'") => self.start(&reach),
                 ("scp", "operator:venue/cluster.toml /var/lib/tidewater/cluster.toml") => {
                     hosts.iter().for_each(|host| {
                         _ = fs::copy(dir.join("cluster.toml"), host.join("cluster.toml")).unwrap()
@@ -180,7 +180,7 @@ fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
     succeed(venue.folder_of(primary(0)).path(), "backup later");
     for _ in 0..2 {
         venue.stop(|node| node.replica().is_some());
-        venue.start(|node| node.replica().is_some(), "");
+        venue.start(|node| node.replica().is_some());
         await_status(&dir, all_agree);
     }
 
@@ -197,7 +197,7 @@ fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
     venue.stop(|_| true);
     let host = venue.folder_of(primary(0));
     assert!(fail(host.path(), "restore ../../monday").contains("has already run in epoch 10"));
-    venue.start(|_| true, "");
+    venue.start(|_| true);
     await_status(&dir, all_agree);
     assert_eq!(venue.account().0, "107");
     let discarded = succeed(host.path(), "verify data/executor-0/discarded-epoch-0");
@@ -278,7 +278,7 @@ fn machines_that_get_each_others_addresses_make_no_new_venue() {
     for name in ["data", "marks"] {
         fs::remove_dir_all(venue.cluster.folder.host(&host(7)).path().join(name)).unwrap();
     }
-    venue.start(|_| true, "");
+    venue.start(|_| true);
     venue.assert_no_venue_begins();
 }
 
@@ -288,7 +288,7 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
     let (dir, retired) = (venue.dir.path().to_owned(), venue.folder_of(primary(6)));
     venue.stop(in_replicas(&[6]));
     venue.cluster = init(&dir, [0, 1, 2, 3, 4, 5, 60]);
-    venue.start(in_replicas(&[6]), "");
+    venue.start(in_replicas(&[6]));
     await_status(&dir, all_agree);
     let (worker, gateway) = (NodeId::Worker(ReplicaId(6), Shard(0)), NodeId::Gateway(GatewayId(0)));
     for node in [primary(6), worker] {
@@ -371,10 +371,10 @@ fn a_forced_start_follows_the_wall_clocks_and_keeps_the_keys_and_blocks_of_both_
     venue.force_four_with(&env);
     await_status(&dir, |status| status["orders"]["cause"] == "no_market");
     eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
-    venue.start_with(|node| is_primary(node) && !is_forced(node), "", &env);
+    venue.start_with(|node| is_primary(node) && !is_forced(node), &env);
     ["-TERM", "-CONT"].into_iter().for_each(signal);
     eventually("its exit", || venue.nodes.get_mut(&stopping).unwrap().0.try_wait().unwrap().is_some());
-    venue.start(|node| node == stopping, "");
+    venue.start(|node| node == stopping);
     await_status(&dir, all_agree);
     eventually("a key of the new time that runs", || {
         command(&dir, "withdraw 2 --as ann").output().unwrap().status.success()

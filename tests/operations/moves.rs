@@ -24,7 +24,7 @@ fn init_refuses_a_move_that_would_leave_three_running_replicas() {
     // Three may move if the dead one is among them.
     venue.cluster = init(&dir, [50, 51, 2, 3, 4, 5, 56]);
     venue.stop(in_replicas(&[0, 1]));
-    venue.start(in_replicas(&[0, 1, 6]), "");
+    venue.start(in_replicas(&[0, 1, 6]));
     await_status(&dir, all_agree);
 }
 
@@ -35,12 +35,12 @@ fn dead_replicas_may_be_replaced_without_a_quorum_and_status_gives_no_cure_that_
     venue.stop(in_replicas(&[0, 1, 2, 6]));
     await_status(&dir, |status| status["orders"]["cause"] == "no_quorum");
     venue.cluster = init(&dir, [50, 51, 52, 3, 4, 5, 6]);
-    venue.start(in_replicas(&[0, 1, 2]), "");
+    venue.start(in_replicas(&[0, 1, 2]));
     await_status(&dir, |status| {
         let problems = status["problems"].to_string();
         assert!(!problems.contains("six will do"), "{problems}");
         problems.matches("6 of 7 replicas are in reach").count() == 6
     });
-    venue.start(in_replicas(&[6]), "");
+    venue.start(in_replicas(&[6]));
     await_status(&dir, all_agree);
 }

@@ -65,7 +65,7 @@ fn a_venue_gains_and_loses_workers_while_every_withdrawal_runs_once() {
         turns.map(|()| succeed(&dir, "withdraw 1 --as ann --account 0")).collect::<Vec<_>>().len()
     });
     assert!(venue.init_with_shards(4).contains("worker-6-3 is new"));
-    venue.start(workers_from(2), "");
+    venue.start(workers_from(2));
     venue.await_shards(4);
     venue.init_with_shards(2);
     venue.remove_retired_workers();
@@ -84,7 +84,7 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
     let kill_all_and_withdraw = |venue: &mut Deployment| {
         let running = Vec::from_iter(venue.nodes.keys().copied());
         venue.stop(|_| true);
-        venue.start(|node| running.contains(&node), "");
+        venue.start(|node| running.contains(&node));
         eventually("a gateway", || {
             let status = await_status(&dir, |status| status["orders"]["cause"] != "no_quorum");
             !status["problems"].to_string().contains("gateway-0")
@@ -93,10 +93,10 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
     };
     venue.init_with_shards(3);
     // The change waits only for replicas in reach, and any three may be slow to start. So four lack the new worker.
-    venue.start(|node| workers_from(2)(node) && in_replicas(&[0, 1, 2])(node), "");
+    venue.start(|node| workers_from(2)(node) && in_replicas(&[0, 1, 2])(node));
     kill_all_and_withdraw(&mut venue);
     venue.await_problem("deals holders to 2 shards, until the workers of all 3 run");
-    venue.start(|node| workers_from(2)(node) && in_replicas(&[3, 4, 5, 6])(node), "");
+    venue.start(|node| workers_from(2)(node) && in_replicas(&[3, 4, 5, 6])(node));
     venue.await_shards(3);
     kill_all_and_withdraw(&mut venue);
     venue.await_shards(3);
@@ -113,12 +113,12 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
         assert!(fail(&dir, words).contains("0 replicas answer"));
     }
     assert_eq!(ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap(), venue.cluster);
-    venue.start(|_| true, "");
+    venue.start(|_| true);
     venue.await_problem("are retired");
     kill_all_and_withdraw(&mut venue);
     venue.stop(in_replicas(&[6]));
     fs::remove_dir_all(venue.folder_of(LAST).path().join("data")).unwrap();
-    venue.start(in_replicas(&[6]), "");
+    venue.start(in_replicas(&[6]));
     venue.remove_retired_workers();
     kill_all_and_withdraw(&mut venue);
     assert_eq!(venue.account().0, "96");
@@ -130,7 +130,7 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
     for host in venue.cluster.nodes_by_host().into_keys() {
         succeed(venue.cluster.folder.host(host).path(), &format!("restore {backup}"));
     }
-    venue.start(|_| true, "");
+    venue.start(|_| true);
     venue.await_shards(2);
     assert_eq!(venue.account().0, "98");
     venue.verify_the_whole_record("afterwards");

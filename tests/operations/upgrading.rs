@@ -24,7 +24,7 @@ impl Deployment {
     /// Kills the nodes, starts them on the next release or on this one, and makes one withdrawal.
     fn install(&mut self, which: impl Fn(NodeId) -> bool, is_next: bool) {
         self.stop(&which);
-        self.start_with(which, "", &[(PLAY_NEXT, if is_next { "1" } else { "0" })]);
+        self.start_with(which, &[(PLAY_NEXT, if is_next { "1" } else { "0" })]);
         await_status(self.dir.path(), all_agree);
         succeed(self.dir.path(), "withdraw 1 --as ann --account 0");
     }

@@ -9,7 +9,7 @@ use tidewater_config::{ClusterFile, NamedEpoch};
 use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
-use crate::data::Data;
+use crate::data::{self, Data};
 use crate::marks::Marks;
 use crate::planning::{self, hand_over, nodes_here};
 
@@ -120,7 +120,9 @@ impl Stopped {
         if self.lineage.is_with(plan.lineage()) {
             Ok(())
         } else if plan.survivors.contains(self.replica.index()) {
-            self.marks.set_lineage(self.lineage.surviving_into(plan))
+            // An earlier plan may have called it lost by mistake. Its data is set aside only when it starts.
+            let since = self.lineage.since.min(data::lineage(&self.data.path)?.epoch);
+            self.marks.set_lineage(Lineage { since, ..self.lineage }.surviving_into(plan))
         } else {
             self.marks.set_stored(0).and_then(|()| self.marks.set_lineage(plan.lineage()))
         }
