@@ -71,11 +71,10 @@ pub struct Part {
 }
 
 impl Rivals {
-    /// Notes whose copy has come, and says whether any of late was an agent's.
+    /// Notes whose copy has come.
     #[inline]
-    pub fn has_agents(&mut self, now: Period, is_owner: bool) -> bool {
+    pub fn note_sender(&mut self, now: Period, is_owner: bool) {
         self.agent_seen = if is_owner { self.agent_seen } else { now };
-        now.since(self.agent_seen) <= 1
     }
 
     /// Whether any copy was an agent's. Its debt may outlast its sending by many seconds.

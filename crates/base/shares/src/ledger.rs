@@ -1,7 +1,6 @@
 //! The ledger while it is awake: its rows, and its verdicts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::fixes::AdmissionFix;
 use tidewater_types::{Class, codec};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -202,10 +201,7 @@ impl Venue {
         let guarantee = self.terms.guarantee_of(offer.class, capacity_per_ms) as u64;
         let weight = u64::from(offer.weight);
         let crowd = crowd.max(weight);
-        let per_ms = match offer.fixes.has(AdmissionFix::ExactWeights) {
-            true => (u128::from(guarantee) * u128::from(weight)).div_ceil(crowd.into()) as Amount,
-            false => (guarantee.div_ceil(crowd) * weight) as Amount,
-        };
+        let per_ms = (u128::from(guarantee) * u128::from(weight)).div_ceil(crowd.into()) as Amount;
         let (room, arrived_ms) = (counts.room(self.stamp_ms(offer), per_ms), self.arrived_ms(offer));
         // What its holder sent while it lay unread may have overtaken it.
         if offer.waited_ms > 0 && counts.remembers(arrived_ms) {
@@ -252,9 +248,7 @@ impl Ledger {
     }
 
     pub fn judge(&mut self, offer: &Offer) -> Result<(), Throttle> {
-        if offer.is_pull && offer.fixes.has(AdmissionFix::PullIsFree)
-            || self.venue.is_of_the_crowd(offer) && self.charge_if_quiet(offer)
-        {
+        if offer.is_pull || self.venue.is_of_the_crowd(offer) && self.charge_if_quiet(offer) {
             return Ok(());
         }
         let standing = self.look_up(offer);
@@ -273,7 +267,7 @@ impl Ledger {
                     < venue.terms.capacity_per_ms() * ALLOWANCE_MS as i64 / Amount::from(offer.weight)
             || offer.cost == 1 && standing.part.is_some_and(|part| part.is_clear_owner)
             || offer.sender.0 == offer.holder.0 && standing.part.is_some_and(|part| part.is_quiet)
-            || is_exempt(offer.sender, offer.class) && offer.fixes.has(AdmissionFix::OperatorIsExempt)
+            || is_exempt(offer.sender, offer.class)
             || venue.is_too_old_to_refuse(offer);
         if runs
             || venue.floor_room(&self.holders[standing.place].counts, offer, figures.crowd)
@@ -284,7 +278,7 @@ impl Ledger {
             self.add_debt(&standing, offer, offer.cost);
             return Ok(());
         }
-        if let Some(at) = standing.key.filter(|_| offer.fixes.has(AdmissionFix::QuietKeyGoesAhead)) {
+        if let Some(at) = standing.key {
             self.keys[at].is_flooding = true;
         }
         let per_ms = figures.level_per_ms.max(figures.floor_per_ms).saturating_mul(offer.weight.into());
@@ -297,13 +291,11 @@ impl Ledger {
     }
 
     pub fn note_cut(&mut self, offer: &Offer) {
-        if offer.fixes.has(AdmissionFix::FloodKeepsItsClock) {
-            let arrived_ms = self.venue.arrived_ms(offer);
-            let floods = self.venue.floods.get_or_insert_default();
-            (floods.cut_ms, floods.ran_ms) = (self.venue.now_ms, floods.ran_ms.max(arrived_ms));
-            let standing = self.look_up(offer);
-            self.note_limit(&standing, offer, SEALS_AWAITED);
-        }
+        let arrived_ms = self.venue.arrived_ms(offer);
+        let floods = self.venue.floods.get_or_insert_default();
+        (floods.cut_ms, floods.ran_ms) = (self.venue.now_ms, floods.ran_ms.max(arrived_ms));
+        let standing = self.look_up(offer);
+        self.note_limit(&standing, offer, SEALS_AWAITED);
     }
 
     pub fn charge(&mut self, offer: &Offer, cost: u32) {
@@ -319,9 +311,6 @@ impl Ledger {
 
     /// The floor is for what a holder sends, and so gives it none.
     pub fn has_share(&mut self, offer: &Offer) -> bool {
-        if !offer.fixes.has(AdmissionFix::StopWaitsForShare) {
-            return self.room(offer) > 0;
-        }
         self.look_up_if_known(offer).is_none_or(|standing| self.share_room(&standing, offer) > 0)
     }
 
@@ -335,9 +324,7 @@ impl Ledger {
             self.follow_flood(offer, true);
         }
         let mut standing = self.look_up_if_known(offer);
-        if let Some(it) = standing.as_mut().filter(|it| !it.is_flooder)
-            && offer.fixes.has(AdmissionFix::StepsKeepTheirTurn)
-        {
+        if let Some(it) = standing.as_mut().filter(|it| !it.is_flooder) {
             // What was paid while it waited is for the takes that came meanwhile, other holders' among them.
             let later = self.venue.credit(offer);
             it.credit = (it.credit - later).max(-self.holders[it.place].drawn);
@@ -404,17 +391,13 @@ impl Ledger {
         let used = figures.paid.wrapping_sub(row.clear_at).clamp(0, most_credit) + row.drawn;
         let credit = if own_credit > 0 { (most_credit - used).max(0) } else { 0 };
         let is_owner = offer.sender.0 == offer.holder.0;
-        let (mut key, mut part, has_agents) = (None, None, row.rivals.has_agents(now, is_owner));
-        let knows_quiet = offer.fixes.has(AdmissionFix::QuietKeyGoesAhead);
-        let (has_agents, depth) = match knows_quiet {
-            true => (row.rivals.had_agents(), debt + price(offer.cost.saturating_sub(1), offer.weight)),
-            false => (has_agents, debt),
-        };
-        if has_agents && depth - held.unwrap_or(0).min(0) > figures.allowance / 2 {
+        row.rivals.note_sender(now, is_owner);
+        let (mut key, mut part, depth) =
+            (None, None, debt + price(offer.cost.saturating_sub(1), offer.weight));
+        if row.rivals.had_agents() && depth - held.unwrap_or(0).min(0) > figures.allowance / 2 {
             let at =
                 keys.find_or_add(Id::new(offer.sender.0, offer.class), venue.now_ms, || KeyRow::new(figures));
-            let noted = row.rivals.note(now, &mut keys[at], is_owner, figures);
-            (key, part) = (Some(at), noted.map(|it| Part { is_quiet: it.is_quiet && knows_quiet, ..it }));
+            (key, part) = (Some(at), row.rivals.note(now, &mut keys[at], is_owner, figures));
         }
         Standing { place, debt, credit: held.unwrap_or(credit), key, part, is_flooder: held.is_some() }
     }
@@ -428,13 +411,9 @@ impl Ledger {
         let Some(Part { steps: steps @ 1.., is_quiet, .. }) = standing.part else { return room };
         let (row, own) = (&self.holders[standing.place], price(offer.cost, offer.weight));
         let left = row.large_debt(self.venue.now_ms, figures);
-        let ahead = if offer.fixes.has(AdmissionFix::QuietKeyGoesAhead) {
-            // The owner stays a message ahead of a quiet agent.
-            overdraft(if left > 0 { paid_in(row.large_ms, figures) } else { 0 }, own, is_quiet)
-                + (steps - 1) * one
-        } else {
-            (left + one - own).max(0)
-        };
+        // The owner stays a message ahead of a quiet agent.
+        let ahead = overdraft(if left > 0 { paid_in(row.large_ms, figures) } else { 0 }, own, is_quiet)
+            + (steps - 1) * one;
         room + steps * (one + figures.allowance / 10) + ahead
     }
 
@@ -479,7 +458,7 @@ impl Ledger {
         );
         let (is_quiet, is_beyond) =
             (part.is_some_and(|part| part.is_quiet), debt > figures.allowance + credit);
-        if (left_ms > 0 || is_quiet) && is_beyond && offer.fixes.has(AdmissionFix::LargeDebtGrows) {
+        if (left_ms > 0 || is_quiet) && is_beyond {
             // Or else the next payment would forgive it.
             row.large_ms = own_ms().max(if left_ms > 0 { row.large_ms } else { 0 });
             let most_ms = if is_quiet { MOST_LARGE * row.large_ms + ALLOWANCE_MS } else { row.large_ms };

@@ -21,7 +21,6 @@
 mod census;
 mod counts;
 mod debtors;
-mod fixes;
 mod floods;
 mod history;
 mod keys;
@@ -39,7 +38,6 @@ use tidewater_types::{Class, HolderId, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::counts::Counts;
-pub use self::fixes::Fixes;
 pub use self::keys::overdraft;
 use self::ledger::Ledger;
 use self::table::Id;
@@ -106,7 +104,6 @@ pub struct Offer {
     pub is_heavy: bool,
     /// It is what is left of a throttled mass quote, and only removes quotes. Placing those paid for that, so it uses no share.
     pub is_pull: bool,
-    pub fixes: Fixes,
 }
 
 /// Whether such a message is never throttled, though it has a class.
@@ -175,7 +172,7 @@ fn read_ledger<R: io::Read>(reader: &mut R) -> io::Result<Option<Box<Ledger>>> {
 
 impl Shares {
     /// Pays for the time that has passed, and sets the figures for the verdicts that follow.
-    pub fn advance(&mut self, now_ms: u64, terms: Terms, fixes: Fixes) {
+    pub fn advance(&mut self, now_ms: u64, terms: Terms) {
         let span_ms = now_ms.saturating_sub(self.now_ms);
         if !self.is_awake() && terms.is_cause_to_wake(self.owed) {
             self.wake(self.terms.unwrap_or(terms));
@@ -183,7 +180,7 @@ impl Shares {
         (self.now_ms, self.terms) = (self.now_ms + span_ms, Some(terms));
         self.owed = self.owed.saturating_sub(u64::from(terms.capacity).saturating_mul(span_ms) / 1_000);
         self.ledger.take_if(|ledger| {
-            ledger.advance(self.now_ms, terms, fixes);
+            ledger.advance(self.now_ms, terms);
             ledger.calm_ms() > WAKEFUL_MS
         });
     }

@@ -3,7 +3,6 @@
 //! A payment waits until it is worth a quarter of a message to each debtor, or else for 50 ms, and then most of them are
 //! [parked](crate::debtors). So its work is in proportion to what the venue is sent, however many holders there are.
 
-use tidewater_types::fixes::AdmissionFix;
 use tidewater_types::{Class, HolderId};
 
 use crate::census::Period;
@@ -11,7 +10,7 @@ use crate::debtors::{Debtors, fill};
 use crate::history::MEMORY_MS;
 use crate::keys::OWNERS_STEPS;
 use crate::ledger::Ledger;
-use crate::{Amount, Figures, Fixes, Terms, UNIT, price, quiet, tiny};
+use crate::{Amount, Figures, Terms, UNIT, price, quiet, tiny};
 
 /// A holder may owe so much of the level.
 pub const ALLOWANCE_MS: u64 = 100;
@@ -60,7 +59,7 @@ pub fn idle_figures(terms: &Terms) -> [Figures; 4] {
 }
 
 impl Ledger {
-    pub fn advance(&mut self, now_ms: u64, terms: Terms, fixes: Fixes) {
+    pub fn advance(&mut self, now_ms: u64, terms: Terms) {
         let (venue, now) = (&mut self.venue, Period::at(now_ms));
         let (before_per_ms, per_ms) = (venue.terms.capacity_per_ms(), terms.capacity_per_ms());
         let served = per_ms * (now_ms - venue.now_ms).min(MEMORY_MS) as i64;
@@ -85,7 +84,7 @@ impl Ledger {
         let span_ms = (now_ms - venue.history.paid_until_ms()).min(MEMORY_MS);
         let debtors = self.debtors.iter().map(Debtors::count).sum::<usize>() as i64;
         if span_ms >= LONGEST_WAIT_MS || per_ms * span_ms as i64 > debtors * UNIT / 4 {
-            self.pay(span_ms as i64, fixes);
+            self.pay(span_ms as i64);
         }
         self.venue.gives_credit = self.venue.arrears < per_ms * MOST_ARREARS_MS / 4 * 3;
         let figures = &self.venue.figures;
@@ -95,12 +94,12 @@ impl Ledger {
             (is_quiet && row.debt(figures) <= 0).then(|| if is_idle { 0 } else { quiet::note(row.seen, 0) })
         });
         self.keys.forget(now_ms, |id, key| {
-            let owes = fixes.has(AdmissionFix::QuietKeyGoesAhead) && key.debt(&figures[id.class()]) > 0;
+            let owes = key.debt(&figures[id.class()]) > 0;
             (now.since(key.seen) >= IDLE_PERIODS && !owes).then_some(0)
         });
     }
 
-    fn pay(&mut self, span_ms: i64, fixes: Fixes) {
+    fn pay(&mut self, span_ms: i64) {
         self.venue.note_lead(span_ms);
         self.review_floods(false);
         let venue = &mut self.venue;
@@ -122,20 +121,19 @@ impl Ledger {
             (*floored / (per_ms * (FLOORED_MS / 100))).clamp(1, 100).max(venue.terms.budgets.0[class].into())
         });
         for class in Class::ALL {
-            self.pay_class(class, span_ms, left_by_others(percents, class, pot, owed), fixes);
+            self.pay_class(class, span_ms, left_by_others(percents, class, pot, owed));
         }
         let venue = &mut self.venue;
         venue.history.note_payment(venue.now_ms, venue.figures.map(|figures| figures.paid));
     }
 
-    fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount, fixes: Fixes) {
+    fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount) {
         let is_held_back = self.venue.holds_back(class);
         let Self { venue, holders, scratch: debts, .. } = self;
         let (figures, debtors) = (&mut venue.figures[class as usize], &mut self.debtors[class as usize]);
         figures.budget_per_ms +=
             (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
-        venue.are_tiny[class as usize] =
-            fixes.has(AdmissionFix::TinySharesFit) && tiny::are_tiny(debtors.count(), figures);
+        venue.are_tiny[class as usize] = tiny::are_tiny(debtors.count(), figures);
         let supply = if is_held_back { supply / 4 * 3 } else { supply };
         let first = venue.quiet_owed[class as usize].min(supply);
         venue.quiet_owed[class as usize] -= first;
@@ -152,7 +150,7 @@ impl Ledger {
         let wants = wants.as_ref().unwrap_or(debts);
         let (each, allowance_ms) =
             (fill(supply - first, wants), allowance_ms(&venue.terms, venue.block_ms, class) as i64);
-        if fixes.has(AdmissionFix::ExactWeights) && wants.iter().any(|&(debt, _)| debt > each) {
+        if wants.iter().any(|&(debt, _)| debt > each) {
             // What does not divide among the weights is kept for the next payment.
             let spent: Amount = wants.iter().map(|&(debt, weight)| debt.min(each) * weight).sum();
             venue.quiet_owed[class as usize] -= supply - first - spent;

@@ -4,7 +4,6 @@
 //! has run, and holds such classes back while that *leads* the capacity.
 
 use tidewater_types::Class;
-use tidewater_types::fixes::AdmissionFix;
 
 use crate::ledger::{Venue, paid_in};
 use crate::{Amount, Figures, Offer, UNIT, price};
@@ -25,7 +24,7 @@ pub fn is_tiny(one: Amount, figures: &Figures) -> bool {
 /// What to take off a holder's allowance: from -1/4 to 3/4 of `one` message. Or else all that flood have their turns together.
 #[inline(always)]
 pub fn stagger(offer: &Offer, one: Amount, figures: &Figures) -> Amount {
-    if is_tiny(one, figures) && offer.fixes.has(AdmissionFix::TinySharesFit) {
+    if is_tiny(one, figures) {
         one / 256 * (Amount::from(offer.holder.0.wrapping_mul(0x9e37_79b9) >> 24) - 64)
     } else {
         0

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
-use tidewater_shares::{Fixes, Offer, Shares, Terms};
+use tidewater_shares::{Offer, Shares, Terms};
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, SenderId, codec};
 
@@ -29,7 +29,6 @@ fn cancel(holder: u32) -> Offer {
         is_repeat: false,
         is_heavy: false,
         is_pull: false,
-        fixes: Fixes::ALL,
     }
 }
 
@@ -85,7 +84,7 @@ fn run(capacity: u32, flows: &[Flow]) -> Vec<Got> {
     let (mut shares, mut got) = (Shares::default(), vec![Got::default(); flows.len()]);
     let random = &mut Random::seed_from_u64(0);
     for (number, mut commit) in (0..).zip(commits) {
-        shares.advance(START_MS + number * COMMIT_MS, terms(capacity), Fixes::ALL);
+        shares.advance(START_MS + number * COMMIT_MS, terms(capacity));
         commit.shuffle(random);
         for (place, sent_ms, offer) in commit {
             match shares.judge(offer) {
@@ -154,7 +153,7 @@ fn other_classes_make_room_for_a_crowd_whose_floors_exceed_its_guarantee() {
 fn quiet_holders_have_no_rows_in_an_overload_and_still_use_capacity() {
     let (mut shares, mut quiet, mut flooded) = (Shares::default(), (10..600_000).cycle(), 0);
     for ms in (0..4_000).step_by(COMMIT_MS as usize) {
-        shares.advance(START_MS + ms, terms(500_000), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(500_000));
         let mut runs = |holder| shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(holder) }).is_ok();
         assert!(quiet.by_ref().take(600).all(&mut runs));
         flooded += (0..1_000).filter(|_| runs(2) && ms >= 2_000).count();
@@ -168,7 +167,7 @@ fn quiet_holders_have_no_rows_in_an_overload_and_still_use_capacity() {
 fn arrears_of_other_classes_cut_no_quiet_holders_take() {
     let mut shares = Shares::default();
     for ms in (0..2_000).step_by(COMMIT_MS as usize) {
-        shares.advance(START_MS + ms, terms(100_000), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(100_000));
         (0..400).for_each(|_| _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(2) }));
     }
     (0..15_000).for_each(|_| _ = shares.judge(Offer { stamp_ms: START_MS + 1_200, ..quote(3) }));
@@ -258,7 +257,7 @@ fn an_owners_bursts_ahead_of_its_agents_gain_nothing() {
         let (mut shares, mut ran) = (Shares::default(), 0);
         for ms in 0..12_000 {
             let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
-            shares.advance(START_MS + ms, terms(5 * share_per_s), Fixes::ALL);
+            shares.advance(START_MS + ms, terms(5 * share_per_s));
             ran = if ms < 2_000 { 0 } else { ran };
             for holder in (2..7).chain(2..7) {
                 let agent = by_agent(cancel(holder), 10_000 * holder + ms as u32 % keys);
@@ -282,7 +281,7 @@ fn an_owner_that_pauses_between_large_messages_gains_nothing() {
     let (mut shares, mut ran) = (Shares::default(), 0);
     for ms in (0..100_000).step_by(10) {
         let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
-        shares.advance(START_MS + ms, terms(200), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(200));
         (2..12).for_each(|holder| _ = shares.judge(at(by_agent(cancel(holder), 100 + holder))));
         ran += u32::from(ms % 4_500 == 4_000 && shares.judge(at(Offer { cost: 200, ..cancel(2) })).is_ok());
     }
@@ -296,7 +295,7 @@ fn an_owner_can_revoke_at_any_moment_after_its_agents_burst() {
     for (capacity, burst) in [(100, 4), (100, 16), (1_000, 40), (1_000, 200)] {
         let mut shares = Shares::default();
         for ms in (0..1_400).step_by(COMMIT_MS as usize) {
-            shares.advance(START_MS + ms, terms(capacity), Fixes::ALL);
+            shares.advance(START_MS + ms, terms(capacity));
             if ms == 1_000 {
                 (0..burst).for_each(|_| _ = shares.judge(by_agent(exit(2, ms), 100)));
             }
@@ -335,7 +334,7 @@ fn it_keeps_no_rows_far_from_the_capacity_and_forgets_them_after_an_overload() {
     let (mut shares, mut holders) = (Shares::default(), (0..600_000).cycle());
     let mut most_rows = |during_ms: Range<u64>, per_commit| {
         let commit = |ms| {
-            shares.advance(START_MS + ms, terms(2_000_000), Fixes::ALL);
+            shares.advance(START_MS + ms, terms(2_000_000));
             for holder in holders.by_ref().take(per_commit) {
                 _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(holder) });
             }
@@ -352,7 +351,7 @@ fn it_keeps_no_rows_far_from_the_capacity_and_forgets_them_after_an_overload() {
 /// This also drives every amount to its limits, where a sum that overflowed would stop every replica.
 #[test]
 fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
-    for (seed, fixes) in (0..200).flat_map(|seed| [(seed, Fixes::ALL), (seed, Fixes::those(|_| false))]) {
+    for seed in 0..400 {
         let random = &mut Random::seed_from_u64(seed);
         let mut pick = |values: &[u32]| *values.choose(random).unwrap();
         let (mut shares, mut twin, mut now_ms) = (Shares::default(), Shares::default(), seed % 2 * START_MS);
@@ -363,7 +362,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                 terms.capacity = pick(&[0, 1, 50, 1_000, 1_000, 2_000_000, u32::MAX]);
                 terms.stall_ms = pick(&[0, 880, u32::MAX]);
             }
-            [&mut shares, &mut twin].into_iter().for_each(|it| it.advance(now_ms, terms, fixes));
+            [&mut shares, &mut twin].into_iter().for_each(|it| it.advance(now_ms, terms));
             for _ in 0..pick(&[0, 3, 40]) {
                 let holder = pick(&[2, 2, 2, 3, 4, 5, 6]);
                 let offer = Offer {
@@ -376,7 +375,6 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                     is_repeat: pick(&[0, 0, 1]) == 1,
                     is_heavy: pick(&[0, 1]) == 1,
                     is_pull: pick(&[0, 0, 0, 1]) == 1,
-                    fixes,
                     ..cancel(holder)
                 };
                 let extra = pick(&[0, 0, 0, 9, 32_767, if terms.capacity == u32::MAX { 1 << 26 } else { 0 }]);
@@ -402,7 +400,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
 fn the_checksum_covers_every_byte() {
     let mut shares = Shares::default();
     for ms in 0..200 {
-        shares.advance(START_MS + ms, terms(100), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(100));
         _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..by_agent(cancel(2), 10 + ms as u32 % 2) });
         let take = Offer { stamp_ms: START_MS + ms, class: Class::Take, ..cancel(3) };
         shares.charge(take, 1);
@@ -423,7 +421,7 @@ fn a_copy_that_lay_unread_is_not_refused_for_those_that_overtook_it() {
     let mut shares = Shares::default();
     for ms in 0..3_400 {
         let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
-        shares.advance(START_MS + ms, terms(1_000), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(1_000));
         (0..10).for_each(|each| _ = shares.judge(at(quote(10 + (10 * ms as u32 + each) % 2_000))));
         if ms >= 3_200 && ms % 20 == 0 {
             _ = shares.judge(at(quote(2)));
@@ -438,7 +436,7 @@ fn a_lower_capacity_holds_for_takes_that_arrive_300_ms_later() {
     for lowered_ms in (1_000..1_100).step_by(14) {
         let mut shares = Shares::default();
         for ms in (0..=lowered_ms + 300).step_by(COMMIT_MS as usize) {
-            shares.advance(START_MS + ms, terms(if ms < lowered_ms { 2_000_000 } else { 200 }), Fixes::ALL);
+            shares.advance(START_MS + ms, terms(if ms < lowered_ms { 2_000_000 } else { 200 }));
         }
         let room =
             shares.room(Offer { class: Class::Take, stamp_ms: START_MS + lowered_ms + 300, ..cancel(2) });
@@ -450,7 +448,7 @@ fn a_lower_capacity_holds_for_takes_that_arrive_300_ms_later() {
 fn an_agent_whose_takes_are_cut_starves_neither_its_owner_nor_another_agent() {
     let mut shares = Shares::default();
     for ms in (0..4_000).step_by(COMMIT_MS as usize) {
-        shares.advance(START_MS + ms, terms(20_000), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(20_000));
         let take = |holder| Offer { class: Class::Take, stamp_ms: START_MS + ms - 300, ..cancel(holder) };
         for flood in [by_agent(take(2), 100), take(3)] {
             let steps = shares.room(flood);

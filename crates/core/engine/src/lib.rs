@@ -1,7 +1,7 @@
 //! The replicated state machine: books, margin, keys, blocks and the state hash.
 //!
 //! An [`Engine`] is a pure function of the calls made to it, in integers. The trading rules are in `docs/trading.md` and
-//! `docs/risk.md`. It runs only the newest rules: `import` takes over from the frozen ones in `crates/rules`.
+//! `docs/risk.md`. It runs rules 5 and 6, which differ by [`tidewater_types::fixes`]. Older ones are frozen in `crates/rules`.
 //!
 //! # The owners
 //!
@@ -49,13 +49,11 @@ mod access;
 mod accounts;
 mod block;
 mod books;
-mod changes;
 mod clock;
 mod controls;
 mod crew;
 mod engine;
 mod fences;
-mod import;
 mod incoming;
 mod keys;
 pub mod limits;
@@ -70,9 +68,7 @@ mod seal;
 mod shares;
 mod snapshot;
 mod store;
-mod successor;
 
-pub use changes::{Changes, Watch};
 pub use crew::{Crew, Helpers};
 pub use engine::Engine;
 pub use keys::RetiredKeys;
@@ -80,8 +76,6 @@ pub use messages::Applied;
 pub use queries::FrozenAudit;
 pub use risk::Pledge;
 pub use snapshot::Snapshot;
-pub use store::{Change, Rows};
-pub use successor::Successor;
 
 // The unit tests share the integration tests' harness, which calls this crate by its name.
 #[cfg(test)]

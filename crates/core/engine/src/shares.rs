@@ -4,13 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_shares::{Fixes, Shares, Terms};
+use tidewater_shares::{Shares, Terms};
 use tidewater_types::UnixMillis;
 use tidewater_types::clock::ClockState;
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::Policy;
 
-use crate::block::Switches;
 use crate::store::{FrozenSection, Reader, Section, Sum};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -27,18 +26,13 @@ struct Sealed {
     is_easing: bool,
 }
 
-#[inline(always)]
-pub fn fixes(switches: Switches) -> Fixes {
-    Fixes::those(|fix| switches.has(fix))
-}
-
 impl FairShares {
-    pub fn advance(&mut self, now: UnixMillis, policy: &Policy, switches: Switches) {
+    pub fn advance(&mut self, now: UnixMillis, policy: &Policy) {
         let Sealed { capacity, stall_ms, is_easing } = self.sealed;
         let capacity = policy.capacity.min(capacity.unwrap_or(u32::MAX));
         // A second of a clock that eases lasts for two.
         let capacity = if is_easing { capacity.saturating_mul(2) } else { capacity };
-        self.ledger.advance(now, Terms { capacity, budgets: policy.budgets, stall_ms }, fixes(switches));
+        self.ledger.advance(now, Terms { capacity, budgets: policy.budgets, stall_ms });
     }
 
     /// Its terms hold from the next commit.

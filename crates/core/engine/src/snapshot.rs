@@ -85,7 +85,7 @@ impl Engine {
     }
 
     /// Reads the content of the section with this name.
-    pub(crate) fn read_section(&mut self, wanted: &[u8], reader: &mut Reader) -> io::Result<()> {
+    fn read_section(&mut self, wanted: &[u8], reader: &mut Reader) -> io::Result<()> {
         let mut result = None;
         self.sections(&mut |name, section| {
             if name.as_bytes() == wanted {
@@ -115,7 +115,7 @@ impl Engine {
         engine.ok_or_else(|| invalid("the snapshot is damaged: an order that waits has lost its key".into()))
     }
 
-    pub(crate) fn read_sections(reader: &mut dyn Read) -> io::Result<Self> {
+    fn read_sections(reader: &mut dyn Read) -> io::Result<Self> {
         let reader = &mut BufReader::with_capacity(BUFFER_BYTES, reader);
         match BorshDeserialize::deserialize_reader(reader)? {
             (MAGIC, VERSION) => {}

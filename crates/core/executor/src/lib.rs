@@ -31,6 +31,5 @@ mod worker_space;
 
 pub use executor::{Executor, Role};
 pub use one_thread::OnOneThread;
-pub use tidewater_runner::Chore;
 pub use tidewater_types::retention::Retention;
 pub use worker_space::WorkerSpace;

@@ -11,7 +11,7 @@ use crate::Executor;
 pub struct OnOneThread {
     pub executor: Executor,
     pub archivist: Archivist,
-    /// Neither the archivist nor a chore runs before this time, as if their threads were stuck.
+    /// The archivist does not run before this time, as if its thread were stuck.
     pub archivist_stuck_until_us: Micros,
 }
 
@@ -35,7 +35,6 @@ impl Machine for OnOneThread {
         if now.mono_us < self.archivist_stuck_until_us {
             return Ok(again_us.min(self.archivist_stuck_until_us));
         }
-        self.executor.take_chore().into_iter().for_each(|chore| chore());
         let its_us = self.archivist.poll(now.mono_us).unwrap_or(Micros::MAX);
         Ok(if self.archivist.hand_back() { now.mono_us } else { again_us.min(its_us) })
     }

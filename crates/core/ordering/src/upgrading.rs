@@ -1,7 +1,7 @@
 //! How the leader takes a trading venue to later rules.
 //!
 //! On the operator's word it announces them in an anchor, which no older release votes for or starts on. Once that has
-//! committed, executors copy their state ahead. When they are ready, the first anchor of a block has the new rules. Both
+//! committed and executors have caught up with it, the first anchor of a block has the new rules. Both
 //! steps are anchors, so any leader carries on from where the last one was.
 
 use std::collections::BTreeMap;

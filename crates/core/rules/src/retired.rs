@@ -9,6 +9,7 @@ use crate::twin;
 /// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
 pub enum RetiredKeys {
     V3(tidewater_rules_v3::RetiredKeys),
+    V5(tidewater_rules_v5::RetiredKeys),
     Live(tidewater_engine::RetiredKeys),
 }
 
@@ -16,6 +17,7 @@ impl RetiredKeys {
     pub fn created(&self) -> Range<UnixMillis> {
         match self {
             Self::V3(keys) => keys.created(),
+            Self::V5(keys) => keys.created(),
             Self::Live(keys) => keys.created(),
         }
     }
@@ -24,6 +26,7 @@ impl RetiredKeys {
     pub fn len(&self) -> usize {
         match self {
             Self::V3(keys) => keys.len(),
+            Self::V5(keys) => keys.len(),
             Self::Live(keys) => keys.len(),
         }
     }
@@ -36,6 +39,7 @@ impl RetiredKeys {
     pub fn get(&self, sender: SenderId, key: Key) -> Option<Fate> {
         match self {
             Self::V3(keys) => twin(&keys.get(twin(&sender), twin(&key))),
+            Self::V5(keys) => twin(&keys.get(twin(&sender), twin(&key))),
             Self::Live(keys) => keys.get(sender, key),
         }
     }
@@ -44,6 +48,7 @@ impl RetiredKeys {
     pub fn iter(&self) -> Box<dyn Iterator<Item = (SenderId, Key, Fate)> + '_> {
         match self {
             Self::V3(keys) => Box::new(keys.iter().map(|row| twin(&row))),
+            Self::V5(keys) => Box::new(keys.iter().map(|row| twin(&row))),
             Self::Live(keys) => Box::new(keys.iter()),
         }
     }

@@ -7,6 +7,7 @@ use borsh::BorshDeserialize;
 use tidewater_engine::Engine;
 use tidewater_rules_v1 as v1;
 use tidewater_rules_v3 as v3;
+use tidewater_rules_v5 as v5;
 use tidewater_types::UnixMillis;
 use tidewater_types::peer::Notice;
 use tidewater_types::venue::Genesis;
@@ -17,6 +18,7 @@ use crate::{AnyEngine, twin};
 /// The state after one block. It shares memory with its engine, so write it soon.
 pub enum Snapshot {
     V3(Box<v3::Snapshot>),
+    V5(Box<v5::Snapshot>),
     Live(Box<tidewater_engine::Snapshot>),
 }
 
@@ -24,6 +26,7 @@ impl Snapshot {
     pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
         match self {
             Self::V3(snapshot) => snapshot.write_to(writer),
+            Self::V5(snapshot) => snapshot.write_to(writer),
             Self::Live(snapshot) => snapshot.write_to(writer),
         }
     }
@@ -42,6 +45,7 @@ impl AnyEngine {
         match &mut self.kind {
             Kind::V1(_) => None,
             Kind::V3(engine) => Some(Snapshot::V3(Box::new(engine.snapshot()))),
+            Kind::V5(engine) => Some(Snapshot::V5(Box::new(engine.snapshot()))),
             Kind::Live(engine) => Some(Snapshot::Live(Box::new(engine.snapshot()))),
         }
     }
@@ -61,9 +65,31 @@ impl AnyEngine {
         let engine = Self::of(match <([u8; 4], u32)>::try_from_slice(&start)?.1 {
             3 => Kind::V1(Box::new(v1::Engine::restore(whole)?)),
             4 | 5 => Kind::V3(Box::new(v3::Engine::restore(whole)?)),
+            // Rules 4 share this version with later ones.
+            6 => {
+                let mut peeked = Peeked { reader: whole, bytes: Vec::new() };
+                let has_rules_4 = v5::Engine::has_rules_4(&mut peeked)?;
+                let whole = &mut peeked.bytes.as_slice().chain(peeked.reader);
+                match has_rules_4 {
+                    true => Kind::V5(Box::new(v5::Engine::restore(whole)?)),
+                    false => Kind::Live(Box::new(Engine::restore(whole)?)),
+                }
+            }
             _ => Kind::Live(Box::new(Engine::restore(whole)?)),
         });
         // Which rules begin a venue is up to its first anchor, whichever release stored the genesis.
         Ok(if engine.header().height.0 == 0 { Self::new(genesis) } else { engine })
+    }
+}
+
+/// Keeps what has been read through it, so that the same can be read again.
+struct Peeked<R> {
+    reader: R,
+    bytes: Vec<u8>,
+}
+
+impl<R: Read> Read for Peeked<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.reader.read(buffer).inspect(|&read| self.bytes.extend_from_slice(&buffer[..read]))
     }
 }

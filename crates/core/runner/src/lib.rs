@@ -8,4 +8,3 @@ pub mod snapshot;
 pub use replayer::{ReplayError, Replayer};
 pub use runner::{Job, Progress, Runner};
 pub use sealed::{Sealed, histories};
-pub use tidewater_rules::Chore;

@@ -63,7 +63,6 @@ impl Replayer {
         {}
         let (block, _) =
             self.runner.seal(&mut |_, _| {}).map_err(|halt| ReplayError::Mismatch(halt.to_string()))?;
-        self.runner.engine.take_chore().into_iter().for_each(|chore| chore());
         let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();
         Ok(Sealed { replay, block, retired })
     }

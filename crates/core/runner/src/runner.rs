@@ -126,10 +126,6 @@ impl Runner {
         if self.job.is_none()
             && let Some(job) = next_job()
         {
-            // A new engine counts its work from nothing.
-            if job.anchor.rules != self.engine.rules() {
-                self.listed = self.done();
-            }
             self.engine.follow(job.anchor.rules, self.done.is_empty())?;
             self.job = Some(job);
         }

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::balance::Transfer;
 use crate::block::OrderRef;
+use crate::fixes::Fix;
 use crate::label::{Label, Labelled};
 use crate::later::Delimited;
 use crate::margin::{LeverageChoice, MarginMove, MarketTiers};
@@ -263,7 +264,7 @@ impl Action {
     /// Whether an engine that runs these rules can decode it. Any other takes it for the end of its batch.
     #[inline]
     pub fn is_known_under(&self, rules: Rules) -> bool {
-        rules >= Rules::V6 || !matches!(self, Self::ClientDeadMan(_))
+        rules.has(Fix::ClientsKeepOwnSwitches) || !matches!(self, Self::ClientDeadMan(_))
     }
 
     /// Tells a retry from a key that was reused for other content.

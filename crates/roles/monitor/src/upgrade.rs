@@ -108,7 +108,7 @@ pub fn finalize(cluster: &ClusterFile, without: &[NodeId], patience: Duration) -
             (Some(it), ..) if it.rules >= rules => return Ok(Finalized::Now(rules)),
             (Some(it), ..) if it.required_rules >= rules => {
                 may_be_final = true;
-                vec!["It is final, and waits for four executors to copy their state.".into()]
+                vec!["It is final, and waits for four executors to catch up.".into()]
             }
             (_, obstacles, _) if !obstacles.is_empty() => obstacles,
             (.., None) => vec!["No replica leads.".into()],

@@ -7,9 +7,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use crossbeam_channel::{Sender, bounded, unbounded};
+use crossbeam_channel::bounded;
 use tidewater_archivist::Archivist;
-use tidewater_executor::{Chore, Executor};
+use tidewater_executor::Executor;
 use tidewater_net::{Wake, mono_us};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
@@ -77,16 +77,12 @@ pub(crate) fn run(
             tracing::warn!("stopping before the archive's last writes have ended");
         }
     });
-    // The executor has at most one round of a copy under way, and one old state to free.
-    let (chores, waiting) = unbounded::<Chore>();
-    thread::Builder::new().name("upgrade".into()).spawn(move || waiting.iter().for_each(|chore| chore()))?;
-    courier.run(driver, shutdown.watch(WithArchivist { executor, ring, chores, status }))
+    courier.run(driver, shutdown.watch(WithArchivist { executor, ring, status }))
 }
 
 struct WithArchivist {
     executor: Executor,
     ring: Wake,
-    chores: Sender<Chore>,
     /// The archivist's, as of its last poll.
     status: watch::Receiver<Arc<Status>>,
 }
@@ -107,9 +103,6 @@ impl Machine for WithArchivist {
         RESTING_ORDERS.store(self.executor.resting_orders(), Relaxed);
         if self.executor.take_has_sent() {
             (self.ring)();
-        }
-        if let Some(chore) = self.executor.take_chore() {
-            _ = self.chores.send(chore);
         }
         Ok(again_us)
     }

@@ -4,7 +4,6 @@ use tidewater_shares::Figures;
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::detail::Detail;
 use tidewater_types::epoch::EpochTag;
-use tidewater_types::fixes::Fix;
 use tidewater_types::peer::{Bill, Refused};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Policy};
@@ -106,16 +105,11 @@ impl Engine {
     }
 
     /// Works out all else, once the sections have been read. `None` if a take that waits has lost its key.
-    pub(crate) fn derive(self) -> Option<Self> {
-        self.derive_with(Accounts::default())
-    }
-
-    /// `exposed` has the positions behind any orders that are on the books already.
-    pub(crate) fn derive_with(mut self, exposed: Accounts) -> Option<Self> {
+    pub(crate) fn derive(mut self) -> Option<Self> {
         self.keys.derive(&self.clock);
         self.markets.derive();
         self.markets.follow(&self.block);
-        self.accounts.derive(&self.markets, exposed);
+        self.accounts.derive(&self.markets);
         self.risk.derive(&mut self.accounts, &self.markets);
         self.access.derive(&self.accounts, self.clock.now());
         self.fences.derive();
@@ -137,6 +131,22 @@ impl Engine {
     pub(crate) fn risk_pass(&mut self) -> RiskPass<'_> {
         let Self { clock, block, controls, markets, accounts, access, fences, books, risk, .. } = self;
         RiskPass { now: clock.now(), controls, markets, accounts, access, fences, books, risk, block }
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.block.rules()
+    }
+
+    /// Changes to other rules of this engine between two blocks. It reads only markets and the positions that may
+    /// be in a tier. The header's state hash is still by the rules before, so the next snapshot must wait for a seal.
+    pub fn adopt(&mut self, rules: Rules) {
+        self.assert_between_blocks();
+        self.block.set_rules(rules);
+        self.markets.follow(&self.block);
+        self.books.follow_rules(&self.block);
+        self.trading().note_overdue_expiries();
+        // Rules 4 leave positions in tiers that have been eased.
+        self.markets.ids().for_each(|market| self.accounts.ease_tiers(&self.markets, market));
     }
 
     /// The newest sealed block's header. Before block 1 its height is 0.
@@ -209,11 +219,5 @@ impl Engine {
     /// few accounts. Engines that differ in this diverge, so no node calls it.
     pub fn halve_budgets(&mut self, times: u32) {
         self.risk.halve_budgets(times);
-    }
-
-    /// Has one fix act under rules 4, to show that their recordings would notice. No node calls it.
-    pub fn leak(&mut self, fix: Fix) {
-        self.block.leaked = Some(fix);
-        self.markets.follow(&self.block);
     }
 }

@@ -115,7 +115,22 @@ impl Engine {
         engine.ok_or_else(|| invalid("the snapshot is damaged: an order that waits has lost its key".into()))
     }
 
-    pub(crate) fn read_sections(reader: &mut dyn Read) -> io::Result<Self> {
+    /// Whether a snapshot of this version is of rules 4. Any other has the section `later_rules`, after at most these three.
+    pub fn has_rules_4(reader: &mut dyn Read) -> io::Result<bool> {
+        let reader = &mut BufReader::new(reader);
+        let (_, _, header) = <([u8; 4], u32, BlockHeader)>::deserialize_reader(reader)?;
+        let mut engine = Self::empty(header);
+        loop {
+            let mut name = vec![0; u8::deserialize_reader(reader)?.into()];
+            reader.read_exact(&mut name)?;
+            match &name[..] {
+                b"spent" | b"epoch_ends" | b"epoch_tags" => engine.read_section(&name, reader)?,
+                _ => return Ok(name != b"later_rules"),
+            }
+        }
+    }
+
+    fn read_sections(reader: &mut dyn Read) -> io::Result<Self> {
         let reader = &mut BufReader::with_capacity(BUFFER_BYTES, reader);
         match BorshDeserialize::deserialize_reader(reader)? {
             (MAGIC, VERSION) => {}

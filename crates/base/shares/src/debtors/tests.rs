@@ -3,7 +3,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, SenderId};
 
-use crate::{Fixes, Offer, Shares, Terms};
+use crate::{Offer, Shares, Terms};
 
 const START_MS: u64 = 1_800_000_000_000;
 
@@ -23,7 +23,6 @@ fn offer(holder: u32, stamp_ms: u64) -> Offer {
         is_repeat: false,
         is_heavy: false,
         is_pull: false,
-        fixes: Fixes::ALL,
     }
 }
 
@@ -37,7 +36,7 @@ fn debtors(shares: &Shares) -> (usize, usize) {
 fn a_payment_reads_few_of_a_crowd_that_a_low_capacity_has_put_in_debt() {
     let mut shares = Shares::default();
     for ms in 0..10_000 {
-        shares.advance(START_MS + u64::from(ms), terms(1_000), Fixes::ALL);
+        shares.advance(START_MS + u64::from(ms), terms(1_000));
         for holder in 10 * ms..10 * (ms + 1) {
             shares.judge(offer(10 + holder, START_MS + u64::from(ms))).unwrap();
         }
@@ -51,14 +50,13 @@ fn a_payment_reads_few_of_a_crowd_that_a_low_capacity_has_put_in_debt() {
 fn parking_changes_no_result() {
     for seed in 0..20 {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
-        let fixes = Fixes::those(|_| seed % 2 == 0);
         let (mut shares, mut now_ms, mut capacity, mut most_parked) = (Shares::default(), START_MS, 20, 0);
         for _ in 0..600 {
             let mut plain: Shares = borsh::from_slice(&borsh::to_vec(&shares).unwrap()).unwrap();
             now_ms += if random.random_ratio(1, 50) { 1_500 } else { random.random_range(0..80) };
             capacity = if random.random_ratio(1, 40) { 1 << random.random_range(0..13) } else { capacity };
-            shares.advance(now_ms, terms(capacity), fixes);
-            plain.advance(now_ms, terms(capacity), fixes);
+            shares.advance(now_ms, terms(capacity));
+            plain.advance(now_ms, terms(capacity));
             most_parked = debtors(&shares).1.max(most_parked);
             for _ in 0..20 {
                 let holder = random.random_range(10..400);
@@ -66,7 +64,6 @@ fn parking_changes_no_result() {
                     weight: if random.random_ratio(1, 50) { 1_000 } else { 1 + holder % 3 },
                     class: Class::ALL[random.random_range(0..4)],
                     cost: if random.random_ratio(1, 20) { random.random_range(1..100) } else { 1 },
-                    fixes,
                     ..offer(holder, now_ms - random.random_range(0..100))
                 };
                 assert_eq!(shares.judge(offer), plain.judge(offer), "seed {seed}");
@@ -84,7 +81,7 @@ fn parking_changes_no_result() {
 fn a_class_with_no_debtor_is_not_limiting_though_nothing_is_left_to_pay_out() {
     let mut shares = Shares::default();
     for ms in 0..1_500 {
-        shares.advance(START_MS + ms, terms(if ms < 1_000 { 100_000 } else { 100 }), Fixes::ALL);
+        shares.advance(START_MS + ms, terms(if ms < 1_000 { 100_000 } else { 100 }));
         for holder in 10..if ms < 1_000 { 100 } else { 0 } {
             shares.judge(offer(100 * ms as u32 + holder, START_MS + ms)).unwrap();
         }

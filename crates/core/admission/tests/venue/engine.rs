@@ -1,7 +1,7 @@
 //! The engine behind the workers: its ledger, and nothing else.
 
 use tidewater_admission::{Admitted, Offer};
-use tidewater_shares::{Fixes, Shares, Terms};
+use tidewater_shares::{Shares, Terms};
 use tidewater_types::peer::Refused;
 use tidewater_types::venue::Policy;
 use tidewater_types::{GatewayId, Key};
@@ -27,7 +27,6 @@ impl Engine {
         self.shares.advance(
             EPOCH_MS + now_ms,
             Terms { capacity, budgets: self.policy.budgets, stall_ms: self.stall_ms },
-            Fixes::ALL,
         );
     }
 
@@ -49,7 +48,6 @@ impl Engine {
             is_repeat,
             is_heavy: lane == Admitted::Heavy,
             is_pull,
-            fixes: Fixes::ALL,
         }
     }
 

@@ -81,7 +81,7 @@ pub struct Forks {
 impl Forks {
     pub fn of(engine: &AnyEngine) -> Self {
         let undoings = i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs());
-        let tags = engine.live().map_or_else(Vec::new, |engine| engine.epoch_tags().to_vec());
+        let tags = engine.epoch_tags();
         Self { undoings, epoch_ends: engine.epoch_ends(), tags }
     }
 

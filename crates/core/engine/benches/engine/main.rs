@@ -6,7 +6,6 @@
 
 mod load;
 mod stops;
-mod upgrade;
 
 use std::hint::black_box;
 use std::mem;
@@ -29,9 +28,8 @@ const QUIET: usize = 55_000;
 const SKEW: f64 = 1.1;
 
 /// The scenarios that need gigabytes.
-const LARGE: [&str; 8] =
-    ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot", "upgrade"];
-const SCENARIOS: [(&str, fn()); 17] = [
+const LARGE: [&str; 7] = ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot"];
+const SCENARIOS: [(&str, fn()); 16] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
@@ -47,7 +45,6 @@ const SCENARIOS: [(&str, fn()); 17] = [
     ("isolated", || [4_000, 40_000].into_iter().for_each(|it| crash(it, true))),
     ("stops", stops::stops),
     ("snapshot", snapshot),
-    ("upgrade", || [QUIET, 595_000].into_iter().for_each(upgrade::copy_ahead)),
     ("queries", queries),
 ];
 

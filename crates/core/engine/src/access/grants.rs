@@ -225,12 +225,12 @@ impl Grants {
 
     /// Drops the rows of ended grants that can no longer bar anything. Call only between blocks: a
     /// queued grant runs even if its deadline passes before the seal.
-    pub fn forget(&mut self, now: UnixMillis, keeps_former: bool) {
+    pub fn forget(&mut self, now: UnixMillis) {
         while let Some((_, owner, agent)) = self.former.pop_first_if(|(until, ..)| *until < now) {
             self.uncount(owner, agent);
         }
         while let Some(&(_, account, agent)) = self.ended.first().filter(|(at, ..)| *at < now) {
-            if let Some(grant) = self.take(account, agent).filter(|_| keeps_former) {
+            if let Some(grant) = self.take(account, agent) {
                 self.keep_former(now.saturating_add(KEY_LEAD_MS + KEY_LIFETIME_MS), grant.owner, agent);
             }
         }

@@ -115,10 +115,10 @@ impl Access {
     }
 
     /// Drops the rows that can no longer bar anything. Call only between blocks.
-    pub fn forget(&mut self, now: UnixMillis, keeps_former_agents: bool) {
+    pub fn forget(&mut self, now: UnixMillis) {
         self.senders.clients.forget(now);
         self.links.forget(now);
-        self.grants.forget(now, keeps_former_agents);
+        self.grants.forget(now);
     }
 
     /// The limits of the sender's grant, if it may trade this account in this market.

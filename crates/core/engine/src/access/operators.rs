@@ -6,14 +6,12 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Operation;
-use tidewater_types::fixes::AuthorityFix;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::label::Label;
 use tidewater_types::operators::{NUMBERS, OperatorKey, OperatorKeyView, Proposal, Role};
 use tidewater_types::{Digest, Key, Money, Rejection, SenderId, UnixMillis};
 
 use super::Access;
-use crate::block::Switches;
 use crate::limits::in_range;
 use crate::store::{Keyed, Numbered, Row};
 
@@ -120,12 +118,11 @@ impl Access {
         sender: SenderId,
         (operation, amount): (&Operation, Money),
         now: UnixMillis,
-        switches: Switches,
     ) -> Result<Money, Rejection> {
         let (id, own) = (Proposal::id_of(operation), &self.operators[row(sender)]);
         match self.proposer(id, now) {
             Some(other) if other != sender => return Ok(Money(0)),
-            _ if amount.0 <= own.daily_limit.0 - self.used_by(own, now, switches) => return Ok(amount),
+            _ if amount.0 <= own.daily_limit.0 - self.used_by(own, now) => return Ok(amount),
             Some(_) => {}
             None => {
                 in_range(
@@ -141,20 +138,15 @@ impl Access {
         Err(Rejection::AwaitsApproval)
     }
 
-    pub fn use_limit(&mut self, sender: SenderId, amount: Money, now: UnixMillis, switches: Switches) {
-        if switches.has(AuthorityFix::LimitSpansMidnight) {
-            return self.spending.add(sender, amount, now);
-        }
-        let used = Money(self.used_by(&self.operators[row(sender)], now, switches) + amount.0);
-        self.operators.update(row(sender), |it| it.used = (now / DAY_MS, used));
+    pub fn use_limit(&mut self, sender: SenderId, amount: Money, now: UnixMillis) {
+        self.spending.add(sender, amount, now);
     }
 
-    fn used_by(&self, operator: &Operator, now: UnixMillis, switches: Switches) -> i128 {
+    fn used_by(&self, operator: &Operator, now: UnixMillis) -> i128 {
         // Rules 4 kept no time of day, so later ones take their sum as paid at its day's end.
         let (day, Money(paid)) = operator.used;
-        let last_day = day + u64::from(switches.has(AuthorityFix::LimitSpansMidnight));
         self.spending.of(operator.sender, now)
-            + if (day..=last_day).contains(&(now / DAY_MS)) { paid } else { 0 }
+            + if (day..=day + 1).contains(&(now / DAY_MS)) { paid } else { 0 }
     }
 
     /// Says whether there was one.
@@ -209,13 +201,13 @@ impl Access {
         self.operators.iter().flat_map(|it| &it.proposals).filter(move |it| it.expires >= now)
     }
 
-    pub fn operator_keys(&self, now: UnixMillis, switches: Switches) -> Vec<OperatorKeyView> {
+    pub fn operator_keys(&self, now: UnixMillis) -> Vec<OperatorKeyView> {
         let view = |it @ &Operator { sender, name, daily_limit, .. }: &Operator| {
             let public_key = self.public_key(sender).expect("it was given one");
             OperatorKeyView {
                 sender,
                 key: OperatorKey { name, public_key, roles: it.roles.clone(), daily_limit },
-                used_today: Money(self.used_by(it, now, switches)),
+                used_today: Money(self.used_by(it, now)),
                 removed: self.registry.is_retired(sender),
             }
         };

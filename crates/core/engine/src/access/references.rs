@@ -2,11 +2,9 @@
 
 use tidewater_types::Digest;
 use tidewater_types::admin::MAX_REFERENCE_BYTES;
-use tidewater_types::fixes::AuthorityFix;
 use unicode_normalization::UnicodeNormalization;
 
 use super::Access;
-use crate::block::Switches;
 
 /// What files put around a field. Rules 4 kept only a hash, so their payments can be sought in these forms alone.
 const OLD_STARTS: [&str; 4] = ["", " ", "\t", "\u{feff}"];
@@ -20,7 +18,7 @@ pub struct Reference {
 }
 
 impl Access {
-    pub fn reference(&self, text: &str, switches: Switches) -> Reference {
+    pub fn reference(&self, text: &str) -> Reference {
         let kept_as = |form: &str| Reference {
             hash: Digest::of(form.as_bytes()),
             is_valid: !form.is_empty() && text.len() <= MAX_REFERENCE_BYTES,
@@ -28,7 +26,7 @@ impl Access {
         // Rules 4 kept a payment by its exact text.
         let exact = kept_as(text);
         let is_new = exact.is_valid && self.registry.payment(exact.hash).is_none();
-        if is_new && switches.has(AuthorityFix::ReferenceIsAsItLooks) {
+        if is_new {
             let look = as_it_looks(text);
             let mut old_forms = OLD_STARTS
                 .iter()

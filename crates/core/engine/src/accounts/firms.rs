@@ -4,13 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, SenderId, Side};
 
 use super::Accounts;
 use super::account::Position;
 use crate::limits::MAX_OWN_ACCOUNTS;
-use crate::markets::Markets;
 use crate::store::Bits;
 
 /// The accounts after their owners' first [`MAX_OWN_ACCOUNTS`], and their open positions.
@@ -43,19 +41,13 @@ impl Accounts {
     /// In order of id.
     pub fn holders_of(
         &self,
-        markets: &Markets,
         owner: SenderId,
         market: MarketId,
         side: Side,
     ) -> impl Iterator<Item = AccountId> {
         let holds = move |&it: &AccountId| self.position_in(it, market).side() == Some(side);
         let entry = |account| (owner, market, side, AccountId(account));
-        let later = markets
-            .has(MoneyFix::NetWithEveryAccount)
-            .then(|| self.later.positions.range(entry(0)..=entry(u32::MAX)));
-        self.owned_by(owner)
-            .take(MAX_OWN_ACCOUNTS)
-            .filter(holds)
-            .chain(later.into_iter().flatten().map(|it| it.3))
+        let later = self.later.positions.range(entry(0)..=entry(u32::MAX));
+        self.owned_by(owner).take(MAX_OWN_ACCOUNTS).filter(holds).chain(later.map(|it| it.3))
     }
 }

@@ -4,7 +4,6 @@
 //! share back. Nothing else takes from the cross pool unasked, so the position can lose only what it was given.
 
 use tidewater_types::block::Record;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::later::Delimited;
 use tidewater_types::margin::MarginChange;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side};
@@ -58,8 +57,7 @@ impl Isolated {
     /// market's own leverage, which may have been cut since the position was opened.
     pub fn lacks_to_grow(&self, markets: &Markets, lots: i64) -> i128 {
         let market = &markets[self.position.market];
-        let listed =
-            Leverage::at_most(markets.has(MoneyFix::GrowthInNotice).then_some(market.spec.max_leverage));
+        let listed = Leverage::at_most(Some(market.spec.max_leverage));
         let tier = self.position.tier_with(market, lots).max(self.position.limit_for(market, 0).min(listed));
         i128::from(self.position.lots.abs()) * market.maintenance_at(tier) - self.standing(market).equity
     }

@@ -2,7 +2,6 @@
 
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Fill, Mark, Party, Record};
-use tidewater_types::fixes::{MoneyFix, OrderFix};
 use tidewater_types::later::Delimited;
 use tidewater_types::{AccountId, Money};
 
@@ -46,7 +45,7 @@ impl Ledger<'_> {
         let Rounding { added, charged } = self.rounding(&fill, [maker, taker]);
         fill.maker.fee.0 += charged[0];
         fill.taker.fee.0 += charged[1];
-        if kind == FillKind::Liquidation && self.block.has(OrderFix::LiquidationRecordsMark) {
+        if kind == FillKind::Liquidation {
             self.block.record(&Record::Mark(Delimited(Mark { market, price: self.markets[market].mark })));
         }
         self.block.fill(&fill);
@@ -68,7 +67,7 @@ impl Ledger<'_> {
         moves.into_iter().flatten().for_each(|(account, moved)| self.record_margin(account, market, moved));
         let fees = fill.maker.fee.0 + fill.taker.fee.0;
         // A forced fill's are only rounding, which the next may take back.
-        let is_forced = fill.maker.order.is_none() && self.block.has(MoneyFix::RoundingIsNoCover);
+        let is_forced = fill.maker.order.is_none();
         let rounding = if is_forced { fees } else { added };
         self.accounts.treasury.add_to_fees(rounding);
         self.accounts.treasury.earn_fees(market, fees - rounding);

@@ -1,7 +1,6 @@
 //! The margin that one position needs, at its tier and its account's chosen leverage.
 
 use tidewater_types::MarketId;
-use tidewater_types::fixes::MoneyFix;
 
 use super::Accounts;
 use super::account::{Position, Standing};
@@ -22,7 +21,7 @@ impl Accounts {
         let before = self.positions[slot];
         let market = &markets[before.market];
         let after = Position { tier: before.tier_with(market, before.lots), ..before };
-        if after.tier != before.tier && markets.has(MoneyFix::TiersEase) {
+        if after.tier != before.tier {
             self.store(market, slot, after);
             self.margins[before.account.0].follow(markets, &before, &after);
         }

@@ -132,7 +132,7 @@ impl Maker {
             |margin: i128| after.equity + fee.max(0) >= margin + kept && after.slack() >= 0 && can_pay();
         let may_close = || {
             let gain = pending_gain + market.pending_gain(self.lots) - market.pending_gain(self.first_lots);
-            let (firm, gain) = accounts.without_debts(markets, held.pool(), firm(before), gain);
+            let (firm, gain) = accounts.without_debts(held.pool(), firm(before), gain);
             firm.may_close(market, &with(self.lots), lots as i64, [loss; 2], gain)
         };
         covers(first.initial)

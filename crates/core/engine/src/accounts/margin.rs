@@ -7,7 +7,6 @@
 use std::cell::OnceCell;
 use std::ops::Deref;
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Order, Price, Side, Size, TimeInForce};
 
 use super::Accounts;
@@ -181,8 +180,7 @@ impl Accounts {
             let mut standing = self.appraise(markets, pool);
             standing.equity -= self.debtors().owed_by(pool, self, markets);
             let firm = self.without_doubt(markets, pool, standing, |it| it != order.market);
-            let (firm, pending_gain) =
-                self.without_debts(markets, pool, firm, self.pending_gain(markets, pool));
+            let (firm, pending_gain) = self.without_debts(pool, firm, self.pending_gain(markets, pool));
             Means {
                 equity: standing.equity,
                 firm,
@@ -215,7 +213,7 @@ impl Accounts {
         let (market, position) = (&markets[order.market], &self.positions[slot]);
         let size = Size(closable(position.lots, order.side).min(order.size.0.into()) as u32);
         let (mut safe, mut most) = (0, ticks_lost(market, order, limit));
-        if size.0 == 0 || most <= 0 || !position.is_isolated && !markets.has(MoneyFix::CrossLimitMovesIn) {
+        if size.0 == 0 || most <= 0 {
             return limit;
         }
         let closing = Checked::new(Order { reduce_only: true, ..order.terms }, order.taker_fee_ppm);

@@ -9,7 +9,6 @@
 
 mod account;
 mod doubt;
-mod exposed;
 mod firms;
 mod funding;
 mod isolated;
@@ -30,7 +29,6 @@ use std::ops::Index;
 
 use smallvec::SmallVec;
 use tidewater_types::balance::FillKind;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use self::account::Guard;
@@ -114,7 +112,7 @@ impl Accounts {
         visit("margin_settings", &mut self.settings);
     }
 
-    pub fn derive(&mut self, markets: &Markets, exposed: Self) {
+    pub fn derive(&mut self, markets: &Markets) {
         markets.ids().for_each(|_| self.index.add_market());
         for id in (0..self.accounts.len() as u32).map(AccountId) {
             let Account { owner, balance, distress, .. } = self[id];
@@ -125,10 +123,10 @@ impl Accounts {
             self.equity += balance;
         }
         self.derive_settings();
-        for saved in self.adopt_positions(exposed).sorted() {
+        for saved in std::mem::take(&mut self.positions).sorted() {
             let slot = self.position(saved.account, saved.market);
-            let Position { leverage, is_isolated, open_lots, .. } = self.positions[slot];
-            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, open_lots, ..*saved });
+            let Position { leverage, is_isolated, .. } = self.positions[slot];
+            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, ..*saved });
             self.index.catch_up(usize::MAX);
         }
     }
@@ -272,15 +270,9 @@ impl Accounts {
 
     /// `standing`, and the pool's `gain` by pending prices, without what it has to give back, which no closing may lose. That makes
     /// no equity negative, so the rest comes out of the gain.
-    pub fn without_debts(
-        &self,
-        markets: &Markets,
-        pool: Pool,
-        standing: Standing,
-        gain: i128,
-    ) -> (Standing, i128) {
+    pub fn without_debts(&self, pool: Pool, standing: Standing, gain: i128) -> (Standing, i128) {
         let held = standing.equity.clamp(0, self.owed(pool));
-        let rest = if markets.has(MoneyFix::DebtBindsPendingGain) { self.owed(pool) - held } else { 0 };
+        let rest = self.owed(pool) - held;
         (Standing { equity: standing.equity - held, ..standing }, gain - rest)
     }
 

@@ -4,7 +4,6 @@
 //! that value pays out. A fill that splits positions may round them up by one unit more, which nobody has paid.
 
 use tidewater_types::block::Fill;
-use tidewater_types::fixes::MoneyFix;
 
 use super::ledger::Ledger;
 use crate::store::Slot;
@@ -22,7 +21,7 @@ impl Ledger<'_> {
     #[inline]
     pub(super) fn rounding(&self, fill: &Fill, [maker, taker]: [Slot; 2]) -> Rounding {
         let market = &self.markets[fill.market];
-        if !market.is_unsettled || !self.block.has(MoneyFix::FillsPayTheirRounding) {
+        if !market.is_unsettled {
             return Rounding::default();
         }
         let taken = fill.taker_side.sign() * i64::from(fill.size.0);

@@ -4,7 +4,6 @@
 //! leave what the stale position could lose, beside their margin. Or else it could lose its money to a friend, or isolate it. A pool
 //! that has less can still close its other positions, near their marks.
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, Price, Rejection, Side};
 
 use super::Accounts;
@@ -38,7 +37,7 @@ impl Accounts {
     /// What the account's trades must leave in its cross pool, beyond initial margin.
     #[inline]
     pub fn held_for_stale(&self, markets: &Markets, account: AccountId) -> i128 {
-        if markets.has(MoneyFix::StaleBindsTrades) { self.stale_risk(markets, account.into()) } else { 0 }
+        self.stale_risk(markets, account.into())
     }
 
     pub fn holds_stale(&self, markets: &Markets, pool: Pool) -> bool {

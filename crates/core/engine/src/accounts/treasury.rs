@@ -11,7 +11,6 @@ use std::ops::{Index, IndexMut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::balance::{Cause, Transfer};
 use tidewater_types::block::Record;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Money, Rejection};
 
 use super::ledger::Ledger;
@@ -189,7 +188,7 @@ impl Ledger<'_> {
         if paid > 0 {
             // Cut to what was available, or else each payment would find a new part of the fund.
             let cut = mem::replace(&mut treasury.cover[market], available - paid) - available;
-            if cut > 0 && self.block.has(MoneyFix::CoverReturns) {
+            if cut > 0 {
                 *treasury.cut_covers.entry(market).or_default() += cut;
             }
             treasury.insurance -= paid;

@@ -10,7 +10,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use tidewater_types::UnixMillis;
 use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::fixes::OrderFix;
 
 use super::order::{Resting, order_id};
 use super::sweeps::{Book, Place, place};
@@ -169,8 +168,7 @@ impl Trading<'_> {
     pub fn note_overdue_expiries(&mut self) {
         let expiries = &mut self.books.expiries;
         let earliest = expiries.sorted.first().map_or(UnixMillis::MAX, |first| first.at);
-        let has_any = earliest < self.now && self.block.has(OrderFix::ExpiredOrdersGiveWay);
-        expiries.overdue_before = if has_any { self.now } else { 0 };
+        expiries.overdue_before = if earliest < self.now { self.now } else { 0 };
         while expiries.passed.pop_first_if(|&(time, ..)| time <= earliest).is_some() {}
     }
 

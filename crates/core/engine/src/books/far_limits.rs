@@ -1,6 +1,5 @@
 //! Orders that cannot rest, and whose limit is further off than their margin pays for.
 
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::{Order, Price, TimeInForce};
 
 use super::Trading;
@@ -18,7 +17,7 @@ impl Trading<'_> {
         let may_stop_short = order.time_in_force == TimeInForce::Market
             || order.time_in_force == TimeInForce::ImmediateOrCancel
                 && self.accounts.holds_stale(self.markets, position.pool());
-        if may_stop_short && taker.lots <= self.closable_by(order) || !self.block.has(OrderFix::LimitIsKept) {
+        if may_stop_short && taker.lots <= self.closable_by(order) {
             return false;
         }
         let (barred, mut looks) = (self.barred_owner(taker), 0);

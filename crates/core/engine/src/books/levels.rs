@@ -103,10 +103,6 @@ impl Levels {
         self.ladders.push(Default::default());
     }
 
-    pub fn markets(&self) -> usize {
-        self.ladders.len()
-    }
-
     /// Whether any market's best bid reaches its best ask.
     pub fn any_crossed(&self) -> bool {
         let best = |sides: &[Ladder; 2]| sides[Side::Buy as usize].best.zip(sides[Side::Sell as usize].best);

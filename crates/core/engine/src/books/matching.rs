@@ -8,7 +8,6 @@ use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::{Fill, OrderRef, Party, Removal};
 use tidewater_types::fees::FeeRates;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
 use super::Trading;
@@ -181,7 +180,7 @@ impl Trading<'_> {
     /// A liquidation has no fees, and no rebate is more than its taker pays.
     #[inline]
     fn fee_rates(&self, taker: &Taker, maker: AccountId) -> FeeRates {
-        if taker.order.is_none() && self.block.has(MoneyFix::LiquidationIsFree) {
+        if taker.order.is_none() {
             return FeeRates { maker_fee_ppm: 0, taker_fee_ppm: 0 };
         }
         let of = |account| {

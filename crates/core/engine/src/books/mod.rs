@@ -2,7 +2,6 @@
 //!
 //! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
 
-mod ahead;
 mod authority;
 mod behind;
 mod exits;
@@ -38,7 +37,6 @@ use foldhash::HashSet;
 use tidewater_types::seal::Seal;
 use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
 
-use self::ahead::Unplaced;
 pub use self::behind::{MOVES_PER_CHANGE, Moves, OrderRows};
 use self::idle::EvictionCursors;
 use self::labels::Labels;
@@ -99,7 +97,7 @@ pub struct Books {
     eviction: EvictionCursors,
     /// Every overdue timer with an order in these has been fired.
     searched_for_overdue: HashSet<Scope>,
-    unplaced: Unplaced,
+    unplaced: Vec<Resting>,
     pace: Pace,
 }
 

@@ -1,6 +1,5 @@
 //! The limits on what a match may add to a market's positions.
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Rejection, Side};
 
 use super::Trading;
@@ -30,18 +29,13 @@ impl Trading<'_> {
     #[inline]
     pub(super) fn may_bar_closing(&self, taker: &Taker) -> bool {
         let market = &self.markets[taker.market];
-        market.is_unsettled
-            && market
-                .winners()
-                .is_some_and(|side| side != taker.side || self.block.has(MoneyFix::WinnersStay))
+        market.is_unsettled && market.winners().is_some()
     }
 
     #[cold]
     fn changes_winners(&self, side: Side, taker: &Taker, lots: u64) -> bool {
-        let may_leave = !self.block.has(MoneyFix::WinnersStay);
         let won = |lots: i64| (side.sign() * lots).max(0);
-        let mut changes = self.planned(taker, lots).map(|(before, after)| won(after) - won(before));
-        changes.any(|added| added > 0 || added < 0 && !may_leave)
+        self.planned(taker, lots).any(|(before, after)| won(after) != won(before))
     }
 
     /// Each party's position before the plan, and after.

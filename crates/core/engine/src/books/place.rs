@@ -2,7 +2,6 @@
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::fees::FeeRates;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
@@ -178,8 +177,7 @@ impl Trading<'_> {
 
     #[inline]
     fn checked(&self, order: &Order) -> Checked {
-        let pays_own =
-            order.time_in_force != TimeInForce::PostOnly && self.block.has(MoneyFix::MarginCountsOwnFee);
+        let pays_own = order.time_in_force != TimeInForce::PostOnly;
         let own = pays_own.then(|| self.access.fees_of(self.accounts, order.account)).flatten();
         Checked::new(*order, FeeRates::in_market(&self.markets[order.market].spec, own).taker_fee_ppm)
     }

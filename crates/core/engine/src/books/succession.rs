@@ -1,7 +1,6 @@
 //! What passes from an order to the one that takes over from it: by a replace, an amendment, a mass quote or a stop's firing.
 
 use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::label::Label;
 use tidewater_types::{AccountId, Key, MarketId, Size};
 
@@ -34,9 +33,8 @@ impl Trading<'_> {
         let Some(stop) = stops.get(name) else {
             return Legacy { name, label, filled: self.books.filled(name), pair: None };
         };
-        let filled = if self.block.has(OrderFix::AmendmentCountsStopsFills) { stop.filled } else { Size(0) };
         let pair = stop.trigger.pair.filter(|&key| stops.get(OrderRef { key, ..name }).is_none());
-        Legacy { name, label, filled, pair: pair.map(|key| (key, stop.position())) }
+        Legacy { name, label, filled: stop.filled, pair: pair.map(|key| (key, stop.position())) }
     }
 
     /// Passes on the ties of an order that has just ended. A stop that fires is its own heir.
@@ -50,7 +48,7 @@ impl Trading<'_> {
     #[inline(never)]
     fn hand_on_ties(&mut self, legacy: &Legacy, heir: &Incoming) {
         let is_firing = legacy.name == heir.name;
-        if heir.amends && legacy.filled.0 > 0 && self.block.has(OrderFix::MovedStopStaysArmed) {
+        if heir.amends && legacy.filled.0 > 0 {
             self.arm_stops_of(heir);
         }
         // A tie is within one sender's orders, so none follows an agent's order to its owner's.
@@ -62,7 +60,7 @@ impl Trading<'_> {
         if let Some((key, position)) = legacy.pair.filter(|_| !heir.is_stop) {
             let pair = OrderRef { key, ..legacy.name };
             let is_tied = position == (heir.terms.account, heir.terms.market) && pair != heir.name;
-            if is_firing || is_tied && self.block.has(OrderFix::ReplacedStopEndsPair) {
+            if is_firing || is_tied {
                 self.end_linked(pair, position.0, Removal::PAIR);
             }
         }

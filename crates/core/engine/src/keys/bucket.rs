@@ -9,7 +9,7 @@ use tidewater_types::{Fate, Height, Key, Outcome, SenderId};
 use super::index::{KeyIndex, Vacancy};
 use super::name_id;
 use super::row::{KeyRow, Name};
-use crate::store::{Change, Frozen, FrozenSection, Pages, Reader, Rows, Section, Sum, or_hash_of};
+use crate::store::{Frozen, FrozenSection, Pages, Reader, Section, Sum, or_hash_of};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
@@ -130,37 +130,6 @@ impl Section for Vec<Bucket> {
         *self = Self::deserialize_reader(reader)?;
         if !self.is_sorted_by(|one, next| one.number < next.number) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot's keys are out of order"));
-        }
-        Ok(())
-    }
-
-    fn watch(&mut self, is_on: bool) {
-        self.iter_mut().for_each(|bucket| bucket.rows.watch(is_on));
-    }
-
-    fn changes(&mut self) -> Option<Change> {
-        let take =
-            |it: &mut Bucket| ((it.number, it.first_height), Rows::take(&mut it.rows, |row| Some(row)));
-        Some(Change::Buckets(self.iter_mut().map(take).collect()))
-    }
-
-    /// A key leaves only with its bucket.
-    fn follow(&mut self, change: Change) -> io::Result<()> {
-        let Change::Buckets(buckets) = change else { return Err(io::ErrorKind::InvalidData.into()) };
-        let mut before = std::mem::take(self).into_iter();
-        for ((number, first_height), rows) in buckets {
-            let mut bucket = match rows.begins_anew {
-                true => Bucket::new(number, first_height, rows.come.len()),
-                false => before.find(|it| it.number == number).ok_or(io::ErrorKind::NotFound)?,
-            };
-            for bytes in rows.come {
-                let row = KeyRow::try_from_slice(&bytes)?;
-                match bucket.find_row(&row) {
-                    Ok(slot) => bucket.update(slot, |_| row),
-                    Err(vacancy) => _ = bucket.push(vacancy, row),
-                }
-            }
-            self.push(bucket);
         }
         Ok(())
     }

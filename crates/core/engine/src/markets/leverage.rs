@@ -3,7 +3,6 @@
 //! Tiers go by lots and not by value, so that no price moves a position to another.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::margin::Tier;
 use tidewater_types::{MarketId, Price, Rejection};
 
@@ -99,7 +98,7 @@ impl Market {
 impl Markets {
     /// A lot's maintenance margin at the mark, and at a frozen market's settled value. [`Market::maintenance_at`] is the greater.
     pub fn maintenances(&self, market: &Market, tier: Leverage) -> [i128; 2] {
-        match market.is_frozen() && self.has(MoneyFix::SoundAtBothPrices) {
+        match market.is_frozen() {
             true => [market.mark, market.firm_price()].map(|price| market.maintenance_of(price, tier)),
             false => [market.maintenance_at(tier); 2],
         }

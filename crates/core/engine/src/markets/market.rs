@@ -1,7 +1,6 @@
 //! One market: its terms, and what one lot is worth and needs as margin.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::margin::Tier;
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
@@ -11,7 +10,6 @@ use super::basis::Basis;
 use super::funding::Funding;
 use super::old_leverages::OldLeverages;
 use super::price_guard::Prices;
-use crate::block::Switches;
 use crate::limits::{
     DEFAULT_MAX_OPEN_INTEREST, MAX_BAND_BPS, MAX_FEE_PPM, MAX_LEVERAGE, MAX_LOT_VALUE, MAX_SYMBOL_BYTES,
     MAX_TICK_VALUE, ORACLE_STALE_MS,
@@ -103,7 +101,7 @@ impl Market {
             spec,
         };
         market.check_mark(market.mark)?;
-        market.set_margins(Switches::default());
+        market.set_margins();
         Ok(market)
     }
 
@@ -180,7 +178,7 @@ impl Market {
 
     /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
     /// borne out, and an unsettled move that deleveraging may take back. So neither can back new risk or leave.
-    pub(super) fn set_margins(&mut self, switches: Switches) {
+    pub(super) fn set_margins(&mut self) {
         if self.is_frozen() {
             self.is_unsettled = self.unsettled_move() != 0;
         }
@@ -190,9 +188,8 @@ impl Market {
             if self.is_unsettled { div_up(self.unsettled_move().abs(), BILLION) as u64 } else { 0 };
         let held_back = u64::from(pending) * self.tick_value + unsettled;
         self.initial = (value.div_ceil(self.spec.max_leverage.into()) + held_back) as i64;
-        let is_final = self.delisted && switches.has(MoneyFix::DelistedNeedsNoMargin);
         self.maintenance =
-            if is_final { 0 } else { value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64 };
+            if self.delisted { 0 } else { value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64 };
     }
 
     /// The market's terms with these changes, if they are within their limits.

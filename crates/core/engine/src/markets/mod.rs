@@ -15,7 +15,6 @@ mod terms;
 use std::mem;
 use std::ops::Index;
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Rejection, SenderId, UnixMillis};
 
@@ -28,9 +27,7 @@ pub use self::leverage::Leverage;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
 use self::oracles::Oracle;
 pub use self::oracles::Vote;
-pub use self::price_guard::Prices;
 use self::terms::OrderTerms;
-use crate::block::{OpenBlock, Switches};
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
 use crate::store::{Table, Visit, Whole, prefetch};
 
@@ -49,7 +46,6 @@ pub struct Markets {
     frozen: usize,
     /// As the last seal's prices left them.
     stale: Vec<MarketId>,
-    switches: Switches,
 
     // Local to this engine.
     incidents: Incidents,
@@ -81,30 +77,20 @@ impl Markets {
         visit("oracle_lags", &mut Whole(&mut self.lags));
     }
 
-    pub fn derive(&mut self) {
+    pub fn derive(&mut self, last_seal: UnixMillis) {
         *self = Self::restore(
             mem::take(&mut self.table),
             mem::take(&mut self.oracles),
             mem::take(&mut self.lags),
         );
+        self.list_stale(last_seal);
     }
 
     fn restore(table: Table<Market>, oracles: Vec<Oracle>, lags: Lags) -> Self {
         let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
-        let (stale, switches, incidents) = Default::default();
-        Self { table, oracles, lags, version: 1, terms, bounded_since: 1, frozen, stale, switches, incidents }
-    }
-
-    /// Derives what depends on the rules, and on the last seal's time.
-    pub fn follow(&mut self, block: &OpenBlock) {
-        self.switches = block.switches();
-        self.list_stale(block.parent().time);
-    }
-
-    #[inline(always)]
-    pub fn has(&self, fix: MoneyFix) -> bool {
-        self.switches.has(fix)
+        let (stale, incidents) = Default::default();
+        Self { table, oracles, lags, version: 1, terms, bounded_since: 1, frozen, stale, incidents }
     }
 
     pub fn incidents(&self) -> &Incidents {
@@ -221,7 +207,7 @@ impl Markets {
             self.frozen -= usize::from(market.is_frozen());
             let result = change(market);
             self.frozen += usize::from(market.is_frozen());
-            market.set_margins(self.switches);
+            market.set_margins();
             self.version += u64::from(before != margins(market));
             let terms = &mut self.terms[usize::from(market.id.0)];
             match mem::replace(terms, OrderTerms::of(market)).bounds {

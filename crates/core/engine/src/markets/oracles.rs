@@ -8,14 +8,12 @@ use std::cmp::Reverse;
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Key, MarketId, Price, Rejection, SenderId, UnixMillis};
 
 use super::Markets;
 use super::lags::Lags;
 use super::market::Market;
 use super::price_guard::{Moment, Reading};
-use crate::block::Switches;
 use crate::clock::Clock;
 use crate::limits::{MAX_ORACLES, ORACLE_SILENT_MS, ORACLE_STALE_MS, in_range};
 
@@ -54,27 +52,13 @@ impl Market {
         Some((votes.iter().map(|vote| vote.price).collect(), as_of))
     }
 
-    fn follow_votes(
-        &mut self,
-        majority: usize,
-        lags: &Lags,
-        is_guarded: bool,
-        switches: Switches,
-        now: UnixMillis,
-    ) {
+    fn follow_votes(&mut self, majority: usize, lags: &Lags, now: UnixMillis) {
         let Some((prices, as_of)) = self.poll(majority, lags, now) else { return };
         let (low_middle, high_middle) = (prices[(prices.len() - 1) / 2], prices[prices.len() / 2]);
-        if !switches.has(MoneyFix::MarkByMajority) {
-            if self.is_near(low_middle, high_middle) {
-                let price = Price(low_middle.0.midpoint(high_middle.0));
-                self.offer(Reading { price, as_of }, is_guarded, now);
-            }
-            return;
-        }
         let (at_least, at_most) = (prices[prices.len() - majority], prices[majority - 1]);
         let price = self.mark.clamp(at_least, at_most);
         if price != self.mark || self.is_near(at_least, high_middle) && self.is_near(low_middle, at_most) {
-            self.offer(Reading { price, as_of }, is_guarded, now);
+            self.offer(Reading { price, as_of }, now);
         } else {
             self.withdraw_pending(as_of, now);
         }
@@ -112,13 +96,7 @@ impl Markets {
     }
 
     /// Under rules 4, a market in which no position `is_held` takes any price at once.
-    pub fn take_price(
-        &mut self,
-        id: MarketId,
-        vote: Vote,
-        is_held: bool,
-        clock: &Clock,
-    ) -> Result<(), Rejection> {
+    pub fn take_price(&mut self, id: MarketId, vote: Vote, clock: &Clock) -> Result<(), Rejection> {
         let market = self.listed(id)?;
         market.check_mark(vote.price)?;
         let newest = market.vote_of(vote.oracle).map_or(Key::default(), |it| it.key);
@@ -133,15 +111,14 @@ impl Markets {
         }
         self.oracles.iter_mut().for_each(|it| it.counts |= it.sender == vote.oracle);
         let majority = self.oracles.iter().filter(|it| it.counts).count() / 2 + 1;
-        if majority > 1 && self.has(MoneyFix::OracleClocksAlign) {
+        if majority > 1 {
             self.lags.note(&vote);
         }
         let lags = mem::take(&mut self.lags);
-        let (is_guarded, switches) = (is_held || self.has(MoneyFix::GuardEveryMarket), self.switches);
         self.change(id, |market| {
             market.prices.votes.retain(|it| it.oracle != vote.oracle);
             market.prices.votes.push(vote);
-            market.follow_votes(majority, &lags, is_guarded, switches, clock.now());
+            market.follow_votes(majority, &lags, clock.now());
         });
         self.lags = lags;
         if self[id].has_jumped_from(mark) {

@@ -99,12 +99,6 @@ impl Prices {
         }
         self.replaced.iter().copied().fold(newest, Replaced::join)
     }
-
-    /// For a far price that an earlier release had heard.
-    pub fn set_pending(&mut self, price: Price, mark: Price, since: UnixMillis) {
-        self.replace(price, mark, Moment { ran: since, made: since });
-        self.heard_at = since;
-    }
 }
 
 impl Market {
@@ -167,12 +161,8 @@ impl Market {
         self.prices.pending = None;
     }
 
-    pub(super) fn offer(&mut self, Reading { price, as_of }: Reading, is_guarded: bool, now: UnixMillis) {
+    pub(super) fn offer(&mut self, Reading { price, as_of }: Reading, now: UnixMillis) {
         self.prices.heard_at = as_of.ran;
-        if !is_guarded {
-            self.prices.replaced.clear();
-            return self.set_mark(price, now);
-        }
         let moment = Moment { ran: now, ..as_of };
         let Replaced { prices, mut marks, .. } = self.prices.replace(price, self.mark, moment);
         let agreed = prices.join(Range::at(price)).nearest_to(self.mark);

@@ -3,7 +3,6 @@
 use tidewater_types::admin::{Admin, Payment};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Removal;
-use tidewater_types::fixes::AuthorityFix;
 use tidewater_types::later::Delimited;
 use tidewater_types::{
     AccountId, Digest, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId, codec,
@@ -137,7 +136,7 @@ impl Engine {
         for (_, claim) in self.queues.iter_mut().filter(|(it, _)| it.sender == sender) {
             claim.veto = Some(Rejection::NotAuthorised);
         }
-        if self.block.has(AuthorityFix::RecoveryEndsThiefsHold) && self.has_frozen_account(sender) {
+        if self.has_frozen_account(sender) {
             self.begin_recovery(sender);
         }
         Ok(())
@@ -150,9 +149,6 @@ impl Engine {
 
     /// It also ends a key of the oracles' holder that is no oracle, such as one that was removed under rules 4.
     fn remove_oracle(&mut self, oracle: SenderId) -> Result<(), Rejection> {
-        if !self.block.has(AuthorityFix::RemovalEndsOraclesKey) {
-            return self.markets.remove_oracle(oracle);
-        }
         if self.markets.is_oracle(oracle) {
             self.markets.remove_oracle(oracle)?;
         }
@@ -162,7 +158,7 @@ impl Engine {
     }
 
     pub(crate) fn reference(&self, text: &str) -> Reference {
-        self.access.reference(text, self.block.switches())
+        self.access.reference(text)
     }
 
     /// `ReferenceUsed` says that this very payment stands.
@@ -184,7 +180,6 @@ impl Engine {
             _ => false,
         };
         Err(match () {
-            () if !self.block.has(AuthorityFix::ReferenceNamesItsPayment) => Rejection::ReferenceUsed,
             () if !is_the_same || paid.reversed.is_some() => Rejection::ReferenceTaken,
             () if paid.account.is_none() && registry.purpose(reference).is_none() => {
                 Rejection::ReferenceUnclear
@@ -201,9 +196,7 @@ impl Engine {
     /// One of the venue's own money, which names no account.
     fn record_own_payment(&mut self, reference: &str, amount: Money, admin: &Admin) {
         self.record_payment(reference, None, amount);
-        if self.block.has(AuthorityFix::ReferenceNamesItsPayment) {
-            self.access.record_purpose(self.reference(reference).hash, purpose_of(admin));
-        }
+        self.access.record_purpose(self.reference(reference).hash, purpose_of(admin));
     }
 
     pub(super) fn reversible(&self, reference: Digest) -> Result<(AccountId, Payment), Rejection> {

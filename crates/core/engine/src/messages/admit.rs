@@ -26,7 +26,7 @@ impl Engine {
         self.refusals.drain(..)
     }
 
-    /// A mass quote runs as its pull. Under rules 4 that may be refused too.
+    /// A mass quote runs as its pull.
     #[inline(never)]
     pub(super) fn refuse(
         &mut self,
@@ -80,7 +80,7 @@ impl Desk<'_> {
     ) -> Result<(), Refused> {
         let Routed { gateway, stamp, entry: ref entry @ Entry { sender, key, .. }, .. } = *routed;
         let Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial } = attempt;
-        let offer = offer((self.access, self.policy, self.clock, self.switches), entry, stamp);
+        let offer = offer((self.access, self.policy, self.clock), entry, stamp);
         let verdict = match offer {
             _ if is_doomed((key, attempt, class)) => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
             Some(offer) => {

@@ -14,9 +14,9 @@ use tidewater_types::{Class, Entry, GatewayId, SenderId};
 use super::claim::Claim;
 use crate::Engine;
 use crate::access::Access;
-use crate::block::{Switches, name_of};
+use crate::block::name_of;
 use crate::clock::Clock;
-use crate::shares::{FairShares, fixes};
+use crate::shares::FairShares;
 
 /// A message reached the venue at its stamp, or up to so much earlier.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -33,7 +33,7 @@ pub(super) fn arrival(routed: &Routed) -> Arrival {
 /// `None` for a message that draws on no share.
 #[inline]
 pub(super) fn offer(
-    (access, policy, clock, switches): (&Access, &Policy, &Clock, Switches),
+    (access, policy, clock): (&Access, &Policy, &Clock),
     entry: &Entry,
     stamp: Stamp,
 ) -> Option<Offer> {
@@ -49,7 +49,6 @@ pub(super) fn offer(
         is_repeat: false,
         is_heavy: false,
         is_pull: entry.action.is_pull(),
-        fixes: fixes(switches),
     })
 }
 
@@ -74,7 +73,7 @@ pub(super) fn prefetch_share(
 impl Engine {
     #[inline]
     pub(crate) fn offer(&self, entry: &Entry, stamp: Stamp) -> Option<Offer> {
-        offer((&self.access, self.policy(), &self.clock, self.block.switches()), entry, stamp)
+        offer((&self.access, self.policy(), &self.clock), entry, stamp)
     }
 
     #[inline]

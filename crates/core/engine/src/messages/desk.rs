@@ -11,7 +11,6 @@ use tidewater_types::{Class, Fate, GatewayId, Height, Key, Rejection, SenderId};
 use super::SealQueues;
 use crate::Engine;
 use crate::access::Access;
-use crate::block::Switches;
 use crate::block::name_of;
 use crate::books::{Priority, Ticks};
 use crate::clock::Clock;
@@ -25,7 +24,6 @@ pub struct Desk<'a> {
     pub clock: &'a Clock,
     /// Of the open block.
     pub height: Height,
-    pub switches: Switches,
     pub policy: &'a Policy,
     pub shares: &'a mut FairShares,
     pub keys: &'a mut Keys,
@@ -38,11 +36,10 @@ pub struct Desk<'a> {
 
 /// An engine's desk. Unlike a method, it leaves the block and the books free for the lean path's other threads.
 macro_rules! desk {
-    ($engine:ident, $height:expr, $switches:expr, $ticks:expr) => {
+    ($engine:ident, $height:expr, $ticks:expr) => {
         $crate::messages::desk::Desk {
             clock: &$engine.clock,
             height: $height,
-            switches: $switches,
             policy: $engine.policy.get(),
             shares: &mut $engine.shares,
             keys: &mut $engine.keys,
@@ -59,7 +56,7 @@ pub(super) use desk;
 impl Engine {
     #[inline(always)]
     pub(crate) fn desk(&mut self) -> Desk<'_> {
-        desk!(self, self.block.height(), self.block.switches(), self.books.ticks())
+        desk!(self, self.block.height(), self.books.ticks())
     }
 }
 

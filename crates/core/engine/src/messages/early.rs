@@ -2,7 +2,6 @@
 //!
 //! Such a key is kept like any other, until the clock has passed its deadline. So it runs once, and keeps its outcome.
 
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::{Entry, UnixMillis};
 
 use crate::Engine;
@@ -11,17 +10,15 @@ use crate::clock::KEY_LEAD_MS;
 impl Engine {
     #[cold]
     pub(super) fn may_be_early(&self, entry: &Entry) -> bool {
-        self.block.has(OrderFix::EarlyCancelsRun)
-            && self.controls.awaits_clock()
-            && entry.action.may_be_early()
-            && self.access.is_link(entry.sender)
+        self.controls.awaits_clock() && entry.action.may_be_early() && self.access.is_link(entry.sender)
     }
 
     /// A key from after this time overtakes nothing. The clock was confirmed short of it, so its maker's was wrong.
     pub(crate) fn latest_heeded(&self) -> UnixMillis {
-        match self.block.has(OrderFix::EarlyCancelsRun) && !self.controls.awaits_clock() {
-            true => self.clock.now().saturating_add(KEY_LEAD_MS),
-            false => UnixMillis::MAX,
+        if self.controls.awaits_clock() {
+            UnixMillis::MAX
+        } else {
+            self.clock.now().saturating_add(KEY_LEAD_MS)
         }
     }
 }

@@ -1,7 +1,6 @@
 //! An owner's messages about who may act for it: minting and retiring keys, grants and revocations.
 
 use tidewater_types::block::Removal;
-use tidewater_types::fixes::{AuthorityFix, OrderFix};
 use tidewater_types::orders::Limits;
 use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
 
@@ -36,9 +35,7 @@ impl Engine {
     ) -> T {
         let was_supervisor = self.access.grants().is_supervisor(account, agent);
         let result = change(&mut self.access);
-        if self.block.has(OrderFix::CancelKeepsItsAuthority)
-            && self.access.grants().is_supervisor(account, agent) != was_supervisor
-        {
+        if self.access.grants().is_supervisor(account, agent) != was_supervisor {
             self.fences.note_role_change((account, agent), was_supervisor, self.clock.now());
         }
         result
@@ -120,8 +117,7 @@ impl Engine {
         self.check_delegation(owner, account, agent)?;
         self.trading().fire_overdue_in(Scope::of_agent(account, agent));
         // The owner may have a grant with this very key, which was not made after it.
-        let wins_tie = acts_for_owner && self.block.has(AuthorityFix::RevocationWinsTie);
-        let key = Key(key.as_u128().saturating_add(wins_tie.into()).to_be_bytes());
+        let key = Key(key.as_u128().saturating_add(acts_for_owner.into()).to_be_bytes());
         self.change_role((account, agent), |access| access.revoke(owner, account, agent, key));
         Ok(Effect::Swept {
             orders: self.trading().sweep_all(Scope::of_agent(account, agent), Removal::Revoked) as u32,

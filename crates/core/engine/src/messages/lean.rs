@@ -155,13 +155,12 @@ impl Engine {
     ) -> usize {
         let block = &mut self.block;
         let (crew, height, mut unwritten, mut decided) = (&self.lean.crew, block.height(), entries, 0);
-        let switches = block.switches();
         let mut scribe = move |piece: &Piece| piece.write(&mut unwritten, block, notify);
         self.books.write_behind(
             (&mut self.accounts, &self.markets),
             self.access.grants().version(),
             |rows, ticks, followers| {
-                let desk = desk!(self, height, switches, ticks);
+                let desk = desk!(self, height, ticks);
                 let (mut decider, [stakes, levels, sums]) = (Decider::new(desk, rows, since), followers);
                 let most = entries.len().div_ceil(size);
                 crew.relay(most, [stakes, &mut scribe, levels, sums], |hand_out| {

@@ -1,6 +1,5 @@
 //! An account's leverage in a market, and the margin of its isolated positions.
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::margin::{LeverageChoice, MarginMove};
 use tidewater_types::{AccountId, Key, MarketId, Money, Rejection, SenderId};
 
@@ -40,10 +39,7 @@ impl Engine {
         self.trading().release_overdue_in(Scope::of_account(account));
         let position = self.accounts.position_in(account, market);
         let has_margin = position.is_isolated && self.accounts.funds(position.pool()) != 0;
-        let has_stop = || {
-            self.block.has(MoneyFix::StopLocksMarginMode)
-                && self.books.has_stop(account, market, self.clock.now())
-        };
+        let has_stop = || self.books.has_stop(account, market, self.clock.now());
         if isolated != old.is_isolated && (position.worst_lots() > 0 || has_margin || has_stop()) {
             return Err(Rejection::MarginModeLocked);
         }
@@ -72,9 +68,7 @@ impl Engine {
             return Err(Rejection::NotIsolated);
         }
         let greater_margin = self.accounts.funds(position.pool()).saturating_add(amount.max(0));
-        if self.block.has(MoneyFix::GrantBoundsMargin)
-            && (amount.saturating_abs() > most_moved || greater_margin > most_held)
-        {
+        if amount.saturating_abs() > most_moved || greater_margin > most_held {
             return Err(Rejection::GrantLimit);
         }
         self.check_free(

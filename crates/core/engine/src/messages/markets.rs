@@ -75,9 +75,8 @@ impl Engine {
         self.clock.check_not_future(key)?;
         let mut refused = Vec::new();
         for (place, &(market, price)) in prices.iter().enumerate() {
-            let is_held = self.markets.get(market).is_ok() && self.accounts.open_interest(market) > 0;
             let vote = Vote { oracle, price, key, ran: self.clock.now() };
-            if let Err(reason) = self.markets.take_price(market, vote, is_held, &self.clock) {
+            if let Err(reason) = self.markets.take_price(market, vote, &self.clock) {
                 let place = place.try_into().unwrap_or(u16::MAX);
                 self.block.explain(name_of(entry), gateway, Detail::PriceRefused { place, market, reason });
                 refused.push((market, reason));

@@ -33,7 +33,6 @@ use tidewater_types::{Action, Effect, Entry, Fate, Outcome, Rejection, SenderId}
 use self::cancels::cancelled;
 use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};
-pub use self::cost::Arrival;
 use self::grants::Role;
 pub use self::intake::Applied;
 pub use self::lean::Lean;

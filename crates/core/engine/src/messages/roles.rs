@@ -2,7 +2,6 @@
 
 use tidewater_types::action::Operation;
 use tidewater_types::admin::Admin;
-use tidewater_types::fixes::AuthorityFix;
 use tidewater_types::operators::{OperatorKey, Proposal, Role};
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::{Action, Entry, Key, MarketId, Money, Rejection, SenderId};
@@ -50,9 +49,8 @@ impl Engine {
     }
 
     pub(super) fn set_operator_key(&mut self, key: Key, terms: &OperatorKey) -> Result<SenderId, Rejection> {
-        let by_own_roles = self.block.has(AuthorityFix::ProposalNeedsItsRoles);
         self.access.set_operator_key(key, terms, |proposed| {
-            let needed = roles_for(proposed).filter(|_| by_own_roles).unwrap_or(&[Role::Money]);
+            let needed = roles_for(proposed).unwrap_or(&[Role::Money]);
             needed.iter().all(|role| terms.roles.contains(role))
         })
     }
@@ -61,9 +59,7 @@ impl Engine {
     pub(super) fn operate_as(&mut self, sender: SenderId, key: Key, operation: &Operation) -> Verdict {
         let proposals = self.access.proposals_ends(self.clock.now());
         let verdict = self.operate_if_cleared(sender, key, operation);
-        if self.block.has(AuthorityFix::LateApprovalPaysNothing) {
-            self.access.note_ended_proposals(proposals, self.block.parent().time);
-        }
+        self.access.note_ended_proposals(proposals, self.block.parent().time);
         verdict
     }
 
@@ -79,8 +75,7 @@ impl Engine {
             if self.access.proposals(now).next().is_some() {
                 self.access.drop_proposal(Proposal::id_of(operation), now);
             }
-            used.into_iter()
-                .for_each(|amount| self.access.use_limit(sender, amount, now, self.block.switches()));
+            used.into_iter().for_each(|amount| self.access.use_limit(sender, amount, now));
         }
         verdict
     }
@@ -101,17 +96,13 @@ impl Engine {
             Err(rejection) if !has_no_limit => return Err(rejection),
             _ => return Ok(None),
         };
-        if self.block.has(AuthorityFix::PaymentsAwaitTheClock) && self.controls.awaits_clock() {
+        if self.controls.awaits_clock() {
             return Err(Rejection::Stopped);
         }
-        if self.block.has(AuthorityFix::LateApprovalPaysNothing)
-            && self.access.has_proposal_ended_since(Proposal::id_of(operation), key, now)
-        {
+        if self.access.has_proposal_ended_since(Proposal::id_of(operation), key, now) {
             return Err(Rejection::UnknownProposal);
         }
-        (!has_no_limit)
-            .then(|| self.access.clear_payment(sender, (operation, amount), now, self.block.switches()))
-            .transpose()
+        (!has_no_limit).then(|| self.access.clear_payment(sender, (operation, amount), now)).transpose()
     }
 
     /// It fails for a payment that has been made or names nothing, so that nobody is asked to approve one.
@@ -136,9 +127,7 @@ impl Engine {
                 ref admin @ (A::PayFees { amount, ref reference, .. }
                 | A::FundInsurance { amount, ref reference }),
             ) => self.check_unpaid(reference, admin).map(|()| amount),
-            O::Control(control) if self.block.has(AuthorityFix::MarketsMoveMoneyByLimit) => {
-                self.amount_at_stake(control)
-            }
+            O::Control(control) => self.amount_at_stake(control),
             O::Admin(A::Reverse { ref reference }) => {
                 self.reversible(self.reference(reference).hash).map(|it| it.1.amount)
             }

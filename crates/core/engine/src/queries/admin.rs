@@ -46,7 +46,7 @@ impl Engine {
             }
             AdminQuery::Oracles => AdminAnswer::Oracles(self.oracles()),
             AdminQuery::OperatorKeys => {
-                AdminAnswer::OperatorKeys(self.access.operator_keys(self.clock.now(), self.block.switches()))
+                AdminAnswer::OperatorKeys(self.access.operator_keys(self.clock.now()))
             }
             AdminQuery::Proposals => {
                 AdminAnswer::Proposals(self.access.proposals(self.clock.now()).cloned().collect())

@@ -13,7 +13,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::RiskPass;
@@ -51,7 +50,7 @@ impl RiskPass<'_> {
         steps +=
             self.review_again(1, SOLVENT, budget.saturating_sub(steps).max(budget / 8).max(1), &mut found);
         // No liquidation price says when a bankrupt pool recovers, and until that is seen it keeps its markets unsettled.
-        if steps < most && self.block.has(MoneyFix::RecoveryIsNoticed) {
+        if steps < most {
             self.review_again(0, BANKRUPT, most - steps, &mut found);
         }
         found

@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use self::crowds::Crowd;
@@ -133,7 +132,7 @@ impl RiskPass<'_> {
     fn bankrupt_lots(&mut self, pools: &[Pool]) -> BTreeMap<MarketId, u128> {
         let mut lots = BTreeMap::new();
         for &pool in pools {
-            if self.block.has(MoneyFix::PiecesByLots) && self.worst_standing(pool).equity < 0 {
+            if self.worst_standing(pool).equity < 0 {
                 for (_, it) in
                     self.accounts.positions_in(pool).filter(|(_, it)| self.liquidates_in(it.market))
                 {
@@ -150,12 +149,10 @@ impl RiskPass<'_> {
             let ratio = self.worst_standing(pool).ratio_ppm();
             (ratio >= 0, ratio < 0 && self.has_doubt(pool), ratio, pool)
         });
-        if self.block.has(MoneyFix::WinnersStay) {
-            let bankrupt = Vec::from_iter(pools.extract_if(.., |&mut it| self.worst_standing(it).equity < 0));
-            if !bankrupt.is_empty() {
-                self.give_turns(bankrupt, budget, sequel);
-                self.settle_before(&mut pools);
-            }
+        let bankrupt = Vec::from_iter(pools.extract_if(.., |&mut it| self.worst_standing(it).equity < 0));
+        if !bankrupt.is_empty() {
+            self.give_turns(bankrupt, budget, sequel);
+            self.settle_before(&mut pools);
         }
         self.give_turns(pools, budget, sequel);
     }
@@ -257,11 +254,11 @@ impl RiskPass<'_> {
             let position = self.accounts.positions()[slot];
             let (maintenance, lots) = (position.lot_maintenance(&self.markets[market]), position.lots.abs());
             let gain = self.accounts.pending_gain(self.markets, turn.pool);
-            let (firm, gain) = self.accounts.without_debts(self.markets, turn.pool, firm, gain);
+            let (firm, gain) = self.accounts.without_debts(turn.pool, firm, gain);
             let most = firm.most_to_lose_while_pending(gain, &self.markets[market], &position, lots);
             let share = firm.share_of_equity(maintenance).min(most.div_euclid(lots.into()));
             // Winners must stay to share their market's deficit, and their orders must not bar the way.
-            let staying = self.markets[market].winners().filter(|_| self.block.has(MoneyFix::WinnersStay));
+            let staying = self.markets[market].winners();
             let closed = self.close_on_book(turn, Part::all(slot), share, staying);
             let left = closed * share + self.worst_standing(turn.pool).equity - before.equity;
             self.ledger().charge_penalty(turn.pool, market, left.min(closed * maintenance / 2));

@@ -15,7 +15,6 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId};
 
 use super::RiskPass;
@@ -121,7 +120,6 @@ impl RiskPass<'_> {
     /// Whether a pending price favours the position.
     pub(super) fn may_gain(&self, position: &Position) -> bool {
         self.markets[position.market].imminent_gain(position.lots, self.now) > 0
-            && self.block.has(MoneyFix::PendingGainIsNotSold)
     }
 
     /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover), or gain in another market.

@@ -6,7 +6,6 @@ mod takes;
 use std::mem;
 
 use tidewater_types::block::{Block, OrderRef};
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::peer::{ClockOrder, Notice};
 use tidewater_types::seal::Seal;
 use tidewater_types::{Action, Entry, Fate, GatewayId, Height, UnixMillis};
@@ -25,8 +24,7 @@ impl Engine {
         self.refusals.clear();
         let step_ms = time.saturating_sub(self.clock.now());
         self.clock.advance(time);
-        self.shares.advance(self.clock.now(), self.policy.get(), self.block.switches());
-        self.books.follow_rules(&self.block);
+        self.shares.advance(self.clock.now(), self.policy.get());
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
         self.trading().clear_due(step_ms);
@@ -65,7 +63,7 @@ impl Engine {
         self.trading().drop_ended_links();
         self.keys.retire(self.clock.now());
         self.fences.forget(self.clock.now(), self.latest_heeded());
-        self.access.forget(self.clock.now(), self.block.has(OrderFix::CancelKnowsFormerAgents));
+        self.access.forget(self.clock.now());
         self.trading().note_overdue();
         self.accounts.assert_balanced();
         assert_eq!(self.queues.len(), self.queues.of(Phase::Takes).len(), "only takes wait for a later seal");

@@ -2,7 +2,6 @@
 
 mod bag;
 mod bits;
-mod change;
 mod heap;
 mod index;
 mod ordered;
@@ -16,7 +15,6 @@ mod tally;
 
 pub use bag::{Bag, Cell};
 pub use bits::Bits;
-pub use change::{Change, Rows};
 pub use heap::{Heap, Places};
 pub use index::{hash_of, or_hash_of};
 pub use ordered::Ordered;

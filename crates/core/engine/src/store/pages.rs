@@ -3,8 +3,6 @@
 //! Writes are spread over all pages, so copying a page on its first write would copy everything in the
 //! milliseconds after a snapshot. Instead the first writes to a shared page each copy one item, into a
 //! patch. Pages differ in how many they take before the whole page is copied, which spreads that out.
-//!
-//! Pages that are watched all count as shared, so that every write takes the slow path, which notes it.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -12,7 +10,7 @@ use std::{mem, ptr};
 
 use tidewater_types::cache::prefetch_all;
 
-use super::{Bits, prefetch, prefetch_beyond};
+use super::{prefetch, prefetch_beyond};
 
 type Page<T, const N: usize> = Box<[T; N]>;
 
@@ -29,12 +27,7 @@ pub struct Pages<T, const N: usize = 1024> {
     /// Each [`Frozen`] has a clone.
     readers: Arc<()>,
     len: usize,
-    /// `None` unless the pages are watched.
-    overwritten: Option<(Bits, Overwritten<T>)>,
 }
-
-/// What each place held before it was first written, in that order. `None` for one that has been pushed since.
-pub type Overwritten<T> = Vec<(u32, Option<T>)>;
 
 /// A page has at most 255 patches, numbered from 0.
 const UNPATCHED: u8 = u8::MAX;
@@ -80,7 +73,7 @@ fn boxed<T, const N: usize>(items: Vec<T>) -> Page<T, N> {
 impl<T, const N: usize> Default for Pages<T, N> {
     fn default() -> Self {
         let (own, shared, addresses, patch_of, readers) = Default::default();
-        Self { own, shared, addresses, patch_of, readers, len: 0, overwritten: None }
+        Self { own, shared, addresses, patch_of, readers, len: 0 }
     }
 }
 
@@ -158,9 +151,6 @@ impl<T: Clone + Default, const N: usize> Pages<T, N> {
     fn add_page(&mut self) {
         let page: Page<T, N> = boxed(vec![T::default(); N]);
         self.own.push(Some(page));
-        if self.overwritten.is_some() {
-            self.share(self.own.len() - 1);
-        }
     }
 }
 
@@ -168,9 +158,6 @@ impl<T: Clone, const N: usize> Pages<T, N> {
     #[cold]
     fn get_shared_mut(&mut self, place: u32) -> &mut T {
         let (number, at) = (place as usize / N, place as usize % N);
-        if self.overwritten.is_some() {
-            return self.get_watched_mut(place);
-        }
         let is_unread = Arc::strong_count(&self.readers) == 1;
         match self.shared[number].take_if(|it| it.writes_left == 0 || is_unread) {
             Some(worn) => &mut self.own[number].insert(worn.into_page(number, &mut self.patch_of))[at],
@@ -179,28 +166,6 @@ impl<T: Clone, const N: usize> Pages<T, N> {
                 shared.patch(place as usize, &mut self.patch_of)
             }
         }
-    }
-
-    fn get_watched_mut(&mut self, place: u32) -> &mut T {
-        let (number, at) = (place as usize / N, place as usize % N);
-        let needs_a_page = |it: &mut Shared<T, N>| {
-            it.writes_left == 0 || Arc::strong_count(&it.base) == 1 && !it.patches.is_empty()
-        };
-        if let Some(worn) = self.shared[number].take_if(needs_a_page) {
-            let page = worn.into_page(number, &mut self.patch_of);
-            self.put_shared(number, page, u8::MAX);
-        }
-        let shared = self.shared[number].as_mut().expect("the page is shared");
-        let item = match Arc::strong_count(&shared.base) == 1 && shared.patches.is_empty() {
-            true => &mut Arc::get_mut(&mut shared.base).expect("no snapshot has the page")[at],
-            false => shared.patch(place as usize, &mut self.patch_of),
-        };
-        let (written, overwritten) = self.overwritten.as_mut().expect("it is watched");
-        if !written.contains(place) {
-            written.insert(place);
-            overwritten.push((place, ((place as usize) < self.len).then(|| item.clone())));
-        }
-        item
     }
 
     fn put_shared(&mut self, number: usize, page: Page<T, N>, writes_left: u8) {
@@ -227,19 +192,6 @@ impl<T: Clone, const N: usize> Pages<T, N> {
     pub fn freeze(&mut self) -> Frozen<T, N> {
         let pages = (0..self.own.len()).map(|number| self.share(number)).collect();
         Frozen { pages, len: self.len, _reader: self.readers.clone() }
-    }
-
-    /// Begins to note what is overwritten from now on, or ends that.
-    pub fn watch(&mut self, is_on: bool) {
-        self.overwritten = is_on.then(Default::default);
-        if is_on {
-            self.freeze();
-        }
-    }
-
-    /// `None` unless the pages are watched.
-    pub fn take_overwritten(&mut self) -> Option<Overwritten<T>> {
-        self.overwritten.as_mut().map(|it| std::mem::take(it).1)
     }
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{Address, Frozen, Keyed, NONE, Pages, Sighting, Slab, Slot, or_hash_of};
+use super::{Address, Frozen, Keyed, NONE, Sighting, Slab, Slot, or_hash_of};
 
 /// Rows that are read from a snapshot before any is indexed, so that their cache misses overlap.
 const READ_TOGETHER: u32 = 32;
@@ -173,10 +173,6 @@ impl<T: Row> Table<T> {
         let row = &mut self.slab[slot];
         change(row.derived_mut());
         row
-    }
-
-    pub(super) fn pages(&mut self) -> &mut Pages<Option<T>> {
-        &mut self.slab.rows
     }
 
     pub fn freeze(&mut self) -> FrozenTable<T> {

@@ -31,7 +31,6 @@ type Trader = (SenderId, AccountId);
 
 struct Search {
     venue: Venue,
-    rules: Rules,
     rng: Xoshiro256PlusPlus,
     gang: Vec<Trader>,
     honest: Trader,
@@ -61,7 +60,6 @@ impl Search {
         let (flooders, overdue, findings) = Default::default();
         let mut search = Self {
             venue,
-            rules,
             rng,
             gang,
             honest,
@@ -186,8 +184,8 @@ impl Search {
         }
         let is_open = Self::held(&after, THIN) != 0 || Self::held(&after, CALM) != 0;
         let is_bankrupt = after.equity.0 + self.pending_gain(&after).max(0) < 0;
-        // Any price of the last second may be the true one. Rules 5 wait up to 4 s, rather than close a sound account.
-        let most = if self.rules >= Rules::V5 && self.may_be_sound(&after) { 10 } else { 1 };
+        // Any price of the last second may be the true one. The rules wait up to 4 s, rather than close a sound account.
+        let most = if self.may_be_sound(&after) { 10 } else { 1 };
         let blocks = self.overdue.entry(after.id).or_default();
         *blocks = if is_bankrupt && is_open { *blocks + 1 } else { 0 };
         if *blocks > most {
@@ -316,5 +314,5 @@ fn colluding_accounts_find_no_profit_at_others_expense() {
 
 #[test]
 fn nor_do_they_before_an_upgrade_is_final() {
-    assert_nothing_is_found(Rules::V4);
+    assert_nothing_is_found(Rules::V5);
 }

@@ -202,10 +202,10 @@ fn the_reader_and_named_keys_get_the_operators_answer_about_working_orders() {
 #[test]
 #[should_panic(expected = "known issue: it is paid again")]
 fn known_issue_a_payment_of_rules_4_with_an_unseen_character_inside_is_known_by_its_clean_text() {
-    let mut venue = Venue::under(seal::Rules(4));
+    let mut venue = Venue::beside_rules_4();
     venue.open(0);
     assert!(run(&mut venue, ROOT, credit(100, "wire\u{200b}42")).is_ok());
-    venue.engine = tidewater_engine::Successor::of(venue.engine.snapshot()).finish(seal::Rules(5));
+    venue.leave_rules_4();
     let [exact, clean, again] =
         ["wire\u{200b}42", "wire42", "wire42"].map(|text| run(&mut venue, ROOT, credit(100, text)).err());
     assert_eq!([exact, again], [Some(ReferenceUsed); 2]);
@@ -214,14 +214,14 @@ fn known_issue_a_payment_of_rules_4_with_an_unseen_character_inside_is_known_by_
 
 #[test]
 fn payments_of_rules_4_still_count_and_vouch_only_for_what_is_known_of_them() {
-    let mut venue = Venue::under(seal::Rules(4));
+    let mut venue = Venue::beside_rules_4();
     venue.open(0);
     let ann = add(&mut venue, terms(0, &ALL, 100));
     let fund = Admin::FundInsurance { amount: Money(9), reference: "q1".into() };
     assert!(
         run(&mut venue, ann, credit(100, "a\r")).and(run(&mut venue, ROOT, Operation::Admin(fund))).is_ok()
     );
-    venue.engine = tidewater_engine::Successor::of(venue.engine.snapshot()).finish(seal::Rules(5));
+    venue.leave_rules_4();
     venue.wait(DAY - venue.now % DAY);
 
     let pay = |amount| {

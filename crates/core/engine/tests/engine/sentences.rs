@@ -147,21 +147,3 @@ fn no_sentence_is_broken() {
 fn an_owners_replacement_is_not_taken_for_its_agents_pair_of_the_same_key() {
     assert_eq!(breaches(Rules::NEWEST, 4_716), BTreeSet::new());
 }
-
-#[test]
-fn the_search_finds_the_mistakes_of_rules_4() {
-    use Sentence::*;
-    let found = BTreeSet::from_iter((0..500).flat_map(|seed| breaches(Rules::V4, seed)));
-    let known = [
-        CancelledOrderNeverRuns,
-        OnlyWhatWasNamedIsCancelledFirst,
-        OrderThatRanIsNotSaidNeverToHave,
-        AmendmentIncludesFills,
-        RejectedStopReplacesNothing,
-        SwitchLeavesReduceOnlyStops,
-        HeldBackStopIsTriedAgain,
-        FiredStopFinishes,
-        RestingPairGoesWithItsStop,
-    ];
-    assert_eq!(Vec::from_iter(known.iter().filter(|it| !found.contains(it))), [] as [&Sentence; 0]);
-}

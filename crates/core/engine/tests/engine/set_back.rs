@@ -1,7 +1,6 @@
 //! A venue that rules 3 ran a year ahead and then set back. Its keys and orders from then lie in the future.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_engine::Engine;
 use tidewater_rules_v3 as v3;
 use tidewater_types::action::Operation;
 use tidewater_types::batch::Routed;
@@ -12,7 +11,7 @@ use tidewater_types::stamp::Stamp;
 use tidewater_types::*;
 
 use crate::desk::A;
-use crate::venue::{DOLLAR, START, Venue, genesis, post_only, public_key, restored, spec};
+use crate::venue::{DOLLAR, START, Venue, genesis, imported, post_only, public_key, restored, spec};
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 const TRUE_MS: u64 = START + 60_000;
@@ -79,7 +78,7 @@ impl Old {
     /// It carries on from a snapshot, which must hold all that the import brought.
     fn upgrade(mut self) -> Venue {
         let mut venue = Venue::new();
-        (venue.engine, venue.now) = (Engine::import(&self.engine.export()), self.now);
+        (venue.engine, venue.now) = (imported(&mut self.engine, self.now + 3_000), self.now);
         venue.wait(3_000);
         venue.seal();
         venue.engine = restored(&venue.engine.snapshot());

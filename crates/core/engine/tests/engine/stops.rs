@@ -1,6 +1,5 @@
 //! What stops promise. The reference model has their details.
 
-use tidewater_engine::Successor;
 use tidewater_engine::limits::{
     MAX_STOPS_PER_POSITION, STEPS_PER_STOP, STOP_STEPS_PER_SEAL, STOPS_PER_WEIGHT, TIMER_STEPS_PER_BLOCK,
 };
@@ -387,11 +386,11 @@ fn a_stop_ends_with_its_grant_however_many_others_expire_first() {
 /// Ann's stop has fired under rules 4 and found no bid. The mark has come back, and then the rules have changed.
 fn fired_before_an_upgrade(stop: &str) -> Script {
     let mut script = Script::after("");
-    script.venue = Venue::under(seal::Rules::V4);
+    script.venue = Venue::beside_rules_4();
     script.play("open ann 1000; open bob 9000; bob sell 10 at 100; ann buy 10 at 100; seal");
     script
         .play(&format!("ann sell 10 {stop} reduce-only stop 99; seal; mark 98.9; mark 99.1; wait 2s; seal"));
-    script.venue.engine = Successor::of(script.venue.engine.snapshot()).finish(seal::Rules::NEWEST);
+    script.venue.leave_rules_4();
     script
 }
 
@@ -412,12 +411,13 @@ fn rules_4_keep_nothing_that_tells_a_stop_at_rest_from_a_plain_order() {
     ];
     let [one, other] = pasts.map(|past| {
         let mut script = Script::after("");
-        script.venue = Venue::under(seal::Rules::V4);
+        script.venue = Venue::beside_rules_4();
         script.play("open ann 1000; open bob 9000; bob sell 10 at 100; ann buy 10 at 100; seal");
         script.play(&past);
         script.play("oracle 98.7; seal; c: ann cancel b; seal");
         script.assert_printed("c: cancelled 5");
         script.play(&"wait 10s; oracle 99.1; seal;".repeat(30));
+        script.venue.leave_rules_4();
         assert_eq!(script.venue.engine.resting_orders(), 1);
         script.venue.engine.header().state
     });

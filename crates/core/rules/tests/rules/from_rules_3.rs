@@ -1,18 +1,18 @@
-//! The live engine takes over at many points of the recordings, and must have all that the frozen one had.
+//! The engine of rules 4 takes over at many points of the recordings, and must have all that the one before had.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_engine::Engine;
 use tidewater_rules_v3 as v3;
 use tidewater_rules_v3::export::Export;
 use tidewater_rules_v3_types as old;
-use tidewater_types::admin::AdminQuery;
-use tidewater_types::batch::Routed;
-use tidewater_types::block::Block;
-use tidewater_types::query::{Answer, Query};
-use tidewater_types::seal::Seal;
-use tidewater_types::{AccountId, Fate, Key, MarketId, SenderId, codec};
+use tidewater_rules_v5::Engine;
+use tidewater_rules_v5_types::admin::AdminQuery;
+use tidewater_rules_v5_types::batch::Routed;
+use tidewater_rules_v5_types::block::Block;
+use tidewater_rules_v5_types::query::{Answer, Query};
+use tidewater_rules_v5_types::seal::Seal;
+use tidewater_rules_v5_types::{AccountId, Fate, Key, MarketId, SenderId, codec};
 
 use crate::recordings::{Event, Run, runs};
 
@@ -136,7 +136,7 @@ fn take_over(old: &mut v3::Engine, past: &[Event], coming: &[Event]) {
     let mut block = block;
     for _ in 0..2_000 {
         for record in block.records() {
-            if let tidewater_types::block::Record::Ran { entry, .. } = record.unwrap() {
+            if let tidewater_rules_v5_types::block::Record::Ran { entry, .. } = record.unwrap() {
                 waiting.remove(&(entry.sender, entry.key));
             }
         }

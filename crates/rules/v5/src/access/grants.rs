@@ -144,11 +144,6 @@ impl Grants {
         rows.into_iter().flatten().map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
     }
 
-    #[inline(always)]
-    pub fn prefetch_agents(&self, owner: SenderId) {
-        self.owners.prefetch(owner.0);
-    }
-
     pub fn supervisors(&self, account: AccountId) -> impl Iterator<Item = SenderId> {
         self.supervisors.range((account, SenderId(0))..=(account, SenderId(u32::MAX))).map(|it| it.1)
     }

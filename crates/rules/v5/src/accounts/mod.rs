@@ -9,7 +9,6 @@
 
 mod account;
 mod doubt;
-mod exposed;
 mod firms;
 mod funding;
 mod isolated;
@@ -49,7 +48,7 @@ use self::treasury::Treasury;
 use crate::markets::{MILLION, Market, Markets};
 use crate::pipeline::Prefetch;
 use crate::store::{
-    Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, make_room, prefetch, prefetch_to_write,
+    Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, make_room, prefetch,
 };
 
 /// A pool's equity in millionths of its maintenance margin, and the pool. The worst sort first.
@@ -114,7 +113,7 @@ impl Accounts {
         visit("margin_settings", &mut self.settings);
     }
 
-    pub fn derive(&mut self, markets: &Markets, exposed: Self) {
+    pub fn derive(&mut self, markets: &Markets) {
         markets.ids().for_each(|_| self.index.add_market());
         for id in (0..self.accounts.len() as u32).map(AccountId) {
             let Account { owner, balance, distress, .. } = self[id];
@@ -125,10 +124,10 @@ impl Accounts {
             self.equity += balance;
         }
         self.derive_settings();
-        for saved in self.adopt_positions(exposed).sorted() {
+        for saved in std::mem::take(&mut self.positions).sorted() {
             let slot = self.position(saved.account, saved.market);
-            let Position { leverage, is_isolated, open_lots, .. } = self.positions[slot];
-            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, open_lots, ..*saved });
+            let Position { leverage, is_isolated, .. } = self.positions[slot];
+            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, ..*saved });
             self.index.catch_up(usize::MAX);
         }
     }
@@ -526,11 +525,6 @@ impl Accounts {
         }
     }
 
-    #[inline(always)]
-    pub fn prefetch_owns_any(&self, sender: SenderId) {
-        self.owners.prefetch(sender.0);
-    }
-
     /// Starts loading what a fill changes in an account.
     pub fn prefetch_account(&self, account: AccountId) {
         self.prefetch_margin(account);
@@ -541,11 +535,6 @@ impl Accounts {
     #[inline(always)]
     pub fn prefetch_margin(&self, account: AccountId) {
         self.margins.prefetch(account.0);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_margin_to_write(&self, account: AccountId) {
-        self.margins.prefetch_by(account.0, prefetch_to_write);
     }
 
     #[inline(always)]

@@ -7,7 +7,6 @@ mod meter;
 use std::mem;
 
 use tidewater_types::balance::BalanceChange;
-use tidewater_types::batch::{Plain, PlainKind};
 use tidewater_types::block::{BlockHeader, Fill, OrderRef, Record, Removal};
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::fixes::Fix;
@@ -24,14 +23,13 @@ use crate::store::{Visit, Whole};
 #[derive(Clone, Copy, Default)]
 pub struct Switches {
     later_rules: Option<Rules>,
-    leaked: Option<Fix>,
 }
 
 impl Switches {
     #[inline(always)]
     pub fn has(self, fix: impl Into<Fix>) -> bool {
         let fix = fix.into();
-        self.later_rules.is_some_and(|it| it.has(fix)) || self.leaked == Some(fix)
+        self.later_rules.is_some_and(|it| it.has(fix))
     }
 }
 
@@ -55,9 +53,6 @@ pub struct OpenBlock {
     duplicates: u32,
     details: Details,
     pub meter: Meter,
-
-    /// See [`crate::Engine::leak`].
-    pub leaked: Option<Fix>,
 }
 
 impl OpenBlock {
@@ -88,7 +83,7 @@ impl OpenBlock {
 
     #[inline(always)]
     pub fn switches(&self) -> Switches {
-        Switches { later_rules: self.later_rules, leaked: self.leaked }
+        Switches { later_rules: self.later_rules }
     }
 
     #[inline]
@@ -198,22 +193,6 @@ impl OpenBlock {
     #[inline]
     pub fn record(&mut self, record: &Record) {
         self.body.append(record);
-    }
-
-    /// Writes a [`Record::Ran`] of a plain entry, which so is never built in memory.
-    #[inline(always)]
-    pub fn ran_plain(
-        &mut self,
-        (plain, kind): (&Plain, PlainKind),
-        account: Option<AccountId>,
-        effect: Effect,
-    ) {
-        let is_written = self.body.try_append(
-            #[inline(always)]
-            |cursor| cursor.ran_plain((plain, kind), account, effect),
-        );
-        assert!(is_written, "it placed or cancelled an order, or was rejected");
-        self.executed += 1;
     }
 
     /// Writes a [`Record::Ran`] without cloning the entry.

@@ -13,7 +13,6 @@ use std::hash::Hash;
 use std::iter;
 
 use tidewater_types::block::Record;
-use tidewater_types::cache::prefetch_all;
 use tidewater_types::{MarketId, Price, Side, Size};
 
 use super::order::Resting;
@@ -101,10 +100,6 @@ pub struct Levels {
 impl Levels {
     pub fn add_market(&mut self) {
         self.ladders.push(Default::default());
-    }
-
-    pub fn markets(&self) -> usize {
-        self.ladders.len()
     }
 
     /// Whether any market's best bid reaches its best ask.
@@ -239,17 +234,6 @@ impl Levels {
             let last = self.queues.runs_backwards(level.orders).take(1).flatten();
             last.take(level.unsorted as usize + 2).for_each(|(_, slot)| orders.prefetch_row(slot));
         }
-    }
-
-    /// At least the size of every order on that side. It differs between replicas.
-    #[inline(always)]
-    pub fn largest(&self, market: MarketId, side: Side) -> Size {
-        self.ladders[usize::from(market.0)][side as usize].largest
-    }
-
-    #[inline(always)]
-    pub fn prefetch_sides(&self, market: MarketId) {
-        self.ladders.get(usize::from(market.0)).into_iter().for_each(prefetch_all);
     }
 
     /// Puts the order last at its price. Returns its level, and its place there.

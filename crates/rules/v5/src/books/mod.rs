@@ -2,7 +2,6 @@
 //!
 //! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
 
-mod ahead;
 mod authority;
 mod exits;
 mod expiry;
@@ -36,7 +35,6 @@ use foldhash::HashSet;
 use tidewater_types::seal::Seal;
 use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
 
-use self::ahead::Unplaced;
 use self::idle::EvictionCursors;
 use self::labels::Labels;
 use self::levels::{Level, Levels};
@@ -45,7 +43,7 @@ use self::matching::Plan;
 pub use self::matching::Taker;
 use self::notes::Note;
 use self::order::OrderId;
-pub use self::order::{Location, Resting, order_id};
+pub use self::order::{Resting, order_id};
 pub use self::prefetch::{Guesses, Loader, Notes, Placing};
 use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
@@ -94,7 +92,7 @@ pub struct Books {
     eviction: EvictionCursors,
     /// Every overdue timer with an order in these has been fired.
     searched_for_overdue: HashSet<Scope>,
-    unplaced: Unplaced,
+    unplaced: Vec<Resting>,
     pace: Pace,
 }
 

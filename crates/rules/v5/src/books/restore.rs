@@ -6,17 +6,16 @@ use std::{io, mem};
 use borsh::BorshDeserialize;
 use tidewater_types::block::OrderRef;
 
-use super::ahead::Unplaced;
 use super::labels::Labels;
 use super::order::Resting;
 use super::prefetch::Guesses;
 use super::{Books, Trading};
 use crate::limits::sized;
 use crate::pipeline::pipeline;
-use crate::store::{Change, FrozenSection, Keyed, Reader, Row, Section, Sum, Table, Visit, Whole};
+use crate::store::{FrozenSection, Reader, Row, Section, Sum, Table, Visit, Whole};
 
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
-pub(super) const RESTORED_AT_ONCE: usize = sized(1024, 4);
+const RESTORED_AT_ONCE: usize = sized(1024, 4);
 
 /// In place of a sweep's number.
 const ALIVE: u64 = u64::MAX;
@@ -24,13 +23,13 @@ const ALIVE: u64 = u64::MAX;
 /// Orders are read without an index, which they get as they go back on the books. A row that is repeated changes the hash.
 struct Orders<'a> {
     placed: &'a mut Table<Resting>,
-    unplaced: &'a mut Unplaced,
+    unplaced: &'a mut Vec<Resting>,
 }
 
 impl Section for Orders<'_> {
     fn sum(&mut self) -> Sum {
         let mut sum = Table::sum(self.placed);
-        self.unplaced.come.iter().for_each(|order| sum.add(order.sum()));
+        self.unplaced.iter().for_each(|order| sum.add(order.sum()));
         sum
     }
 
@@ -39,27 +38,7 @@ impl Section for Orders<'_> {
     }
 
     fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
-        Vec::deserialize_reader(reader).map(|orders| self.unplaced.come = orders)
-    }
-
-    fn watch(&mut self, is_on: bool) {
-        self.placed.watch(is_on);
-    }
-
-    fn changes(&mut self) -> Option<Change> {
-        self.placed.changes()
-    }
-
-    /// The sum is right again after [`Trading::place_ahead`].
-    fn follow(&mut self, change: Change) -> io::Result<()> {
-        let rows = change.into_rows()?;
-        if rows.begins_anew {
-            self.unplaced.gone.extend(self.placed.sorted().map(Keyed::id));
-        }
-        for bytes in rows.gone {
-            self.unplaced.gone.push(Resting::try_from_slice(&bytes)?.id());
-        }
-        rows.come.iter().try_for_each(|it| Resting::try_from_slice(it).map(|it| self.unplaced.come.push(it)))
+        Vec::deserialize_reader(reader).map(|orders| *self.unplaced = orders)
     }
 }
 
@@ -81,11 +60,11 @@ impl Books {
 impl Trading<'_> {
     /// Puts the orders that were read back on the books.
     pub fn derive(&mut self) {
-        self.fit_books();
-        self.unplace_swept();
+        self.books.fit(self.access, self.accounts);
+        self.markets.ids().for_each(|_| self.books.add_market());
         self.books.exits.derive();
         // A sweep's dead go back before any later orders, whose stakes they would share.
-        let saved = mem::take(&mut self.books.unplaced.come);
+        let saved = mem::take(&mut self.books.unplaced);
         let killer = |order| self.books.sweeps.killer_of(order, self.books.is_exit(order));
         let turn = |order| (killer(order).unwrap_or(ALIVE), order.priority, order);
         let mut in_turn = Vec::from_iter(saved.iter().map(turn));

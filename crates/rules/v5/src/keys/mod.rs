@@ -17,7 +17,6 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{AccountId, Fate, Height, Key, Order, Outcome, SenderId, Side, UnixMillis, codec};
 
 use self::bucket::{BUCKET_MS, Bucket, bucket_number};
-use self::index::Vacancy;
 pub use self::retired::RetiredKeys;
 use self::row::{KeyRow, Name, Stage};
 use self::stranded::Stranded;
@@ -54,9 +53,6 @@ impl Probe {
         Self { created: key.created(), hash }
     }
 }
-
-/// Where a new key's row goes. Good until the keys next change.
-pub struct Opening(usize, Vacancy);
 
 #[derive(Default)]
 pub struct Keys {
@@ -179,27 +175,6 @@ impl Keys {
         true
     }
 
-    /// `None` unless the key is surely new, and its bucket open. It reads no row.
-    #[inline(always)]
-    pub fn opening(&self, Probe { created, hash }: Probe) -> Option<Opening> {
-        let place = self.place(created / BUCKET_MS).ok()?;
-        Some(Opening(place, self.buckets[place].index.find(hash, |_| true).err()?))
-    }
-
-    /// Claims a key and settles it, in one step.
-    #[inline(always)]
-    pub fn fill(
-        &mut self,
-        Opening(place, vacancy): Opening,
-        (sender, key): (SenderId, Key),
-        content: Fingerprint,
-        outcome: Outcome,
-    ) {
-        let (bucket, row) =
-            (&mut self.buckets[place], KeyRow::new(Name::new(sender, key), Stage::Queued, content));
-        bucket.push(vacancy, row.ran(outcome.height.since(bucket.first_height), outcome.effect));
-    }
-
     /// `None` if the key's deadline has passed.
     #[inline(always)]
     fn bucket_for(&mut self, key: Key, now: UnixMillis, height: Height) -> Option<&mut Bucket> {
@@ -234,11 +209,6 @@ impl Keys {
 
     pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
         self.stage(sender, key) == Some(Stage::QueuedAndCancelled)
-    }
-
-    /// Whether a cancel has named the key, and no copy of it has come.
-    pub fn is_awaited(&self, sender: SenderId, key: Key) -> bool {
-        self.stage(sender, key) == Some(Stage::Awaited)
     }
 
     fn stage(&self, sender: SenderId, key: Key) -> Option<Stage> {
@@ -329,17 +299,6 @@ impl Keys {
     pub fn prefetch(&self, Probe { created, hash }: Probe) {
         if let Ok(place) = self.place(created / BUCKET_MS) {
             self.buckets[place].index.prefetch(hash);
-        }
-    }
-
-    /// Keys that come together mostly share a bucket.
-    #[inline(always)]
-    pub fn prefetch_each(&self, probes: impl Iterator<Item = Probe>) {
-        let mut last: Option<&Bucket> = None;
-        for Probe { created, hash } in probes {
-            last = last.filter(|it| it.number == created / BUCKET_MS);
-            last = last.or_else(|| Some(&self.buckets[self.place(created / BUCKET_MS).ok()?]));
-            last.inspect(|bucket| bucket.index.prefetch(hash));
         }
     }
 

@@ -54,7 +54,6 @@ macro_rules! desk {
         }
     };
 }
-pub(super) use desk;
 
 impl Engine {
     #[inline(always)]

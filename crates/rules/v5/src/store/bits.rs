@@ -11,11 +11,6 @@ impl Bits {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, number: u32) {
-        self.0.get((number / u64::BITS) as usize).inspect(|&word| super::prefetch(word));
-    }
-
-    #[inline(always)]
     pub fn contains(&self, number: u32) -> bool {
         self.0.get((number / u64::BITS) as usize).is_some_and(|word| word >> (number % u64::BITS) & 1 == 1)
     }

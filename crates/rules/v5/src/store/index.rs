@@ -160,17 +160,6 @@ impl Index {
         self.segments[segment_of(hash)].find(hash, is_match).map(|(.., slot)| slot)
     }
 
-    /// The first slot with this hash in its own group, or else `none`. It has no branch on what it reads.
-    #[inline(always)]
-    pub fn glance(&self, hash: u32, none: u32) -> u32 {
-        let segment = &self.segments[segment_of(hash)];
-        let group = &segment.groups[segment.at(hash)];
-        let cells = group.matches(hash);
-        prefetch(std::ptr::from_ref(group).wrapping_add(((cells == 0) & (group.passed > 0)).into()));
-        let cell = (cells | 1 << (CELLS - 1)).trailing_zeros() as usize;
-        std::hint::select_unpredictable(cells == 0, none, group.slots[cell])
-    }
-
     #[inline(always)]
     pub fn insert(&mut self, hash: u32, slot: u32) {
         let segment = &mut self.segments[segment_of(hash)];

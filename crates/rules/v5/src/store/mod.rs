@@ -2,7 +2,6 @@
 
 mod bag;
 mod bits;
-mod change;
 mod heap;
 mod index;
 mod ordered;
@@ -16,7 +15,6 @@ mod tally;
 
 pub use bag::{Bag, Cell};
 pub use bits::Bits;
-pub use change::{Change, Rows};
 pub use heap::{Heap, Places};
 pub use index::{hash_of, or_hash_of};
 pub use ordered::Ordered;
@@ -27,7 +25,7 @@ pub use slab::{Beside, Cursor, Keyed, Sighting, Slab};
 pub use slot::{Address, NONE, Numbered, Slot};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};
 pub use tally::Tally;
-pub use tidewater_types::cache::{prefetch, prefetch_to_write};
+pub use tidewater_types::cache::prefetch;
 
 /// Makes room for one more in a list of an account's or a sender's. To move a list misses the cache several times, so a short
 /// one grows fourfold.

@@ -229,13 +229,6 @@ impl<T: Keyed> Slab<T> {
         self.index.find(hash, |_| true).map(Slot)
     }
 
-    /// As [`guess`](Self::guess), but it waits for nothing beyond the hash's own cell, and may miss the row. It then starts
-    /// loading the next.
-    #[inline(always)]
-    pub fn glance(&self, hash: u32) -> Slot {
-        Slot(self.index.glance(hash, NONE.0))
-    }
-
     #[inline(always)]
     pub fn prefetch_row(&self, at: impl Address<T>) {
         self.rows.prefetch(at.slot().0);

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{Address, Frozen, Keyed, NONE, Pages, Sighting, Slab, Slot, or_hash_of};
+use super::{Address, Frozen, Keyed, NONE, Sighting, Slab, Slot, or_hash_of};
 
 /// Rows that are read from a snapshot before any is indexed, so that their cache misses overlap.
 const READ_TOGETHER: u32 = 32;
@@ -151,11 +151,6 @@ impl<T: Row> Table<T> {
         result
     }
 
-    /// For changes whose hashes are worked out elsewhere. `change` returns those of the rows that came, less those that went.
-    pub fn change_unsummed(&mut self, change: impl FnOnce(&mut Slab<T>) -> Sum) {
-        self.sum.add(change(&mut self.slab));
-    }
-
     #[inline(always)]
     pub fn derived_mut(&mut self, at: impl Address<T>) -> &mut T::Derived
     where
@@ -173,10 +168,6 @@ impl<T: Row> Table<T> {
         let row = &mut self.slab[slot];
         change(row.derived_mut());
         row
-    }
-
-    pub(super) fn pages(&mut self) -> &mut Pages<Option<T>> {
-        &mut self.slab.rows
     }
 
     pub fn freeze(&mut self) -> FrozenTable<T> {

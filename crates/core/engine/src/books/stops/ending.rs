@@ -71,8 +71,7 @@ impl Books {
         };
         // An entry may be a stop that awaits another, even in a circle.
         let entries = iter::successors(awaited(stop), |entry| awaited(self.stops.get(entry.name())?));
-        is_spared(stop.as_order())
-            && entries.take(MAX_STOPS_PER_POSITION).all(|entry| self.stops.keeps_brackets && is_spared(entry))
+        is_spared(stop.as_order()) && entries.take(MAX_STOPS_PER_POSITION).all(is_spared)
     }
 
     pub(super) fn has_stop_ended(&self, access: &Access, stop: &Waiting) -> bool {

@@ -7,7 +7,6 @@
 //! one does not lapse for a thin book. What is left is tried again after a pause, wherever the mark then is.
 
 use tidewater_types::block::{OrderRef, Record, Removal};
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::later::Delimited;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::stops::{Fired, Trigger};
@@ -55,16 +54,11 @@ impl Trading<'_> {
         let stops = &mut self.books.stops;
         let rested = stops.paused.range(..=(self.now, u64::MAX)).take(most / 2);
         for slot in Vec::from_iter(rested.map(|(_, &slot)| slot)) {
-            match stops.table[slot].has_fired() && !self.block.has(OrderFix::FiredStopFinishes) {
-                true => stops.set_stage(slot, Stage::Armed),
-                false => stops.make_due(slot),
-            }
+            stops.make_due(slot);
         }
-        if self.block.has(OrderFix::FiredStopFinishes) {
-            let rearmed = stops.rearmed.values().copied().take(most / 2);
-            let unfinished = rearmed.filter(|&slot| !self.markets[stops.table[slot].order.market].delisted);
-            Vec::from_iter(unfinished).into_iter().for_each(|slot| stops.make_due(slot));
-        }
+        let rearmed = stops.rearmed.values().copied().take(most / 2);
+        let unfinished = rearmed.filter(|&slot| !self.markets[stops.table[slot].order.market].delisted);
+        Vec::from_iter(unfinished).into_iter().for_each(|slot| stops.make_due(slot));
         let lines =
             self.markets.ids().take(stops.armed.len()).flat_map(|market| [(market, false), (market, true)]);
         let reached = |trading: &Self, (market, rises)| {
@@ -96,7 +90,7 @@ impl Trading<'_> {
                     (stop.order.market, stop.has_fired() || matches!(stop.stage, Stage::Paused { .. }));
                 let is_ready = stop.order.reduce_only
                     && stop.stage != Stage::AwaitsEntry
-                    && (self.must_finish(stop) || stop.is_reached_by(self.markets[market].mark))
+                    && (stop.has_fired() || stop.is_reached_by(self.markets[market].mark))
                     && self.fires_in(market)
                     && self.accounts.pool_of(pool.account, market) == pool
                     && !self.books.has_stop_ended(self.access, stop);
@@ -104,10 +98,6 @@ impl Trading<'_> {
                     .then_some((stop.name, is_tried))
             });
         reached.collect()
-    }
-
-    fn must_finish(&self, stop: &Waiting) -> bool {
-        stop.has_fired() && self.block.has(OrderFix::FiredStopFinishes)
     }
 
     /// It is due again afterwards, wherever the mark then is.
@@ -125,7 +115,7 @@ impl Trading<'_> {
             self.remove_stop(name, Removal::EXPIRED);
         } else if !self.fires_in(market) {
             // A delisted market's stops are cleared from among the armed.
-            match self.must_finish(&stop) && !self.markets[market].delisted {
+            match stop.has_fired() && !self.markets[market].delisted {
                 true => self.put_off(slot, STOP_PAUSE_MS << MAX_STOP_PAUSE_DOUBLINGS),
                 false => self.books.stops.set_stage(slot, Stage::Armed),
             }
@@ -164,16 +154,12 @@ impl Trading<'_> {
             if order.reduce_only {
                 order.size = self.allowed_size(name.sender, &order);
                 order.price = self.allowed_limit(name.sender, &order, stake);
-            } else if is_market
-                && u64::from(size.0) <= self.closable_by(&order)
-                && self.block.has(OrderFix::LimitIsKept)
-            {
+            } else if is_market && u64::from(size.0) <= self.closable_by(&order) {
                 // Like any market order that only closes, it takes what its margin allows.
                 let position = self.books.stakes.slab[stake].position;
                 order.price = self.affordable_limit(&order, position, order.price);
             }
-            is_held_back = order.size < size
-                || (order.price != own_limit || is_too_large) && self.block.has(OrderFix::HeldBackStopWaits);
+            is_held_back = order.size < size || order.price != own_limit || is_too_large;
             // Only the last piece may rest, since all have the stop's name.
             if is_held_back {
                 order.time_in_force = TimeInForce::ImmediateOrCancel;
@@ -192,8 +178,12 @@ impl Trading<'_> {
         let may_pass = |why| {
             matches!(
                 why,
-                Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit | Rejection::StaleOracle
-            ) || why == Rejection::WouldNotReduce && self.block.has(OrderFix::HeldBackStopWaits)
+                Rejection::Margin
+                    | Rejection::OpenInterest
+                    | Rejection::GrantLimit
+                    | Rejection::StaleOracle
+                    | Rejection::WouldNotReduce
+            )
         };
         let waits_again = order.reduce_only
             && self.size_of_stop(&rest).0 > 0
@@ -212,12 +202,10 @@ impl Trading<'_> {
             if legacy.filled.0 > 0 {
                 self.books.annotate(&resting, |note| note.add_fill(legacy.filled));
             }
-            if order.reduce_only && self.block.has(OrderFix::RestingStopOutlivesSweep) {
+            if order.reduce_only {
                 self.books.mark_exit(&resting);
             }
-            if self.block.has(OrderFix::FiredStopKeepsTrigger) {
-                self.books.note_firing(name, Trigger { entry: None, pair: None, ..trigger });
-            }
+            self.books.note_firing(name, Trigger { entry: None, pair: None, ..trigger });
         }
         if filled > 0 || !waits_again {
             let (label, effect) = (self.books.labels.of(name), result.unwrap_or_else(Effect::Rejected));
@@ -248,10 +236,7 @@ impl Trading<'_> {
             && key.deadline() >= self.block.parent().time
             && let Ok(owner) = self.accounts.owner(account)
         {
-            match self.block.has(OrderFix::FiringNamesSender) {
-                true => self.fences.cancel_named(owner, name, self.now),
-                false => self.fences.cancel_for_owner(owner, key),
-            }
+            self.fences.cancel_named(owner, name, self.now);
         }
     }
 

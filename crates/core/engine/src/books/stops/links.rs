@@ -8,7 +8,6 @@ use std::mem;
 
 use foldhash::{HashMap, HashSet};
 use tidewater_types::block::{OrderRef, Party, Record, Removal};
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::{AccountId, Key, MarketId, SenderId, Side, Size};
 
 use super::{Stage, Stops, Waiting};
@@ -182,8 +181,7 @@ impl Trading<'_> {
                         .map(|fill| fill.2.0)
                         .sum()
                 };
-                let closing = self.block.has(OrderFix::EntryOpensPosition).then_some(order.side);
-                let opened = trigger.entry.map_or(0, |key| filled(key, closing));
+                let opened = trigger.entry.map_or(0, |key| filled(key, Some(order.side)));
                 self.follow_position(slot, [opened, trigger.pair.map_or(0, |key| filled(key, None))]);
             }
         }
@@ -233,13 +231,11 @@ impl Trading<'_> {
         let links = &mut self.books.stops.links;
         let late = links.deadlines.iter().take_while(|(key, _)| key.deadline() < self.now);
         links.ended.extend(late.map(|&(key, sender)| OrderRef { sender, key }));
-        if self.block.has(OrderFix::EntryOpensPosition) {
-            for name in BTreeSet::from_iter(links.ended.iter().copied()) {
-                if let Some(entry) = self.books.order_or_stop(name) {
-                    self.drop_links_to(name, |it| {
-                        (it.trigger.entry, it.order.side) == (Some(name.key), entry.side)
-                    });
-                }
+        for name in BTreeSet::from_iter(links.ended.iter().copied()) {
+            if let Some(entry) = self.books.order_or_stop(name) {
+                self.drop_links_to(name, |it| {
+                    (it.trigger.entry, it.order.side) == (Some(name.key), entry.side)
+                });
             }
         }
         // A stop that ends here may be another's entry or pair.

@@ -22,13 +22,11 @@ use std::hash::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tidewater_types::block::OrderRef;
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::stops::Trigger;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Order, Price, SenderId, Size, UnixMillis};
 
 use self::links::Links;
 use super::Books;
-use crate::block::OpenBlock;
 use crate::store::{Keyed, Row, Slot, Table, Visit, Whole};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -120,8 +118,6 @@ pub struct Stops {
     armed: Vec<[Line; 2]>,
 
     // Derived, of the whole venue.
-    /// Whether [`OrderFix::BracketOutlivesSweep`] holds, which those who have no block must know too.
-    keeps_brackets: bool,
     due: Line,
     paused: Line,
     /// The armed ones that have fired before, as rules 4 leave them.
@@ -234,10 +230,6 @@ impl Books {
         self.stops
             .on(account, Some(market))
             .any(|slot| !self.expiries.has_passed(self.stops.table[slot].name, now))
-    }
-
-    pub fn follow_rules(&mut self, block: &OpenBlock) {
-        self.stops.keeps_brackets = block.has(OrderFix::BracketOutlivesSweep);
     }
 
     fn insert_stop(&mut self, stop: Waiting) {

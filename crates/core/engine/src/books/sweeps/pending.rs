@@ -94,10 +94,6 @@ impl Sweeps {
         Scope::around(order.sender, order.account, order.market).filter_map(first).min().copied()
     }
 
-    pub fn scopes(&self) -> Vec<Scope> {
-        self.all.iter().map(|sweep| sweep.scope).collect()
-    }
-
     fn place(&self, number: u64) -> usize {
         (number - self.passed.sweeps_ended) as usize
     }

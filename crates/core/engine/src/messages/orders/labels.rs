@@ -1,7 +1,6 @@
 //! How an order gets its label, and when it may not.
 
 use tidewater_types::block::{OrderRef, Record};
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::{AccountId, Entry, Rejection, SenderId};
@@ -38,8 +37,7 @@ impl Engine {
     }
 
     pub(in crate::messages) fn companion_of(&self, sender: SenderId, label: Label) -> Option<Label> {
-        (self.access.is_link(sender) && self.block.has(OrderFix::CancelEndsCompanion))
-            .then(|| label.companion())?
+        self.access.is_link(sender).then(|| label.companion())?
     }
 
     /// An order that is replaced keeps its label for a while: a stop until its replacement has passed its checks, and a queued
@@ -47,7 +45,7 @@ impl Engine {
     fn room_under(&self, label: Label, order: &Incoming, claim: &Claim) -> usize {
         let has_it = |&key| self.books.labels().of(OrderRef { key, ..order.name }) == Some(label);
         let takes_over = claim.veto.is_none() && order.after.is_some_and(has_it);
-        MAX_CANCELS * if takes_over && self.block.has(OrderFix::ReplacementSharesLabel) { 2 } else { 1 }
+        MAX_CANCELS * if takes_over { 2 } else { 1 }
     }
 
     /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label

@@ -10,7 +10,6 @@ mod stops;
 
 use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::{Effect, Order, Rejection, Size};
 
 use super::claim::{Claim, Phase};
@@ -63,9 +62,7 @@ impl Engine {
             self.access.forget_expiry(order.name);
         }
         if let Ok(Effect::Placed { filled: Size(1..), .. }) = result {
-            if self.block.has(OrderFix::EntryOpensPosition) {
-                self.keys.note_take(order.name, order.terms);
-            }
+            self.keys.note_take(order.name, order.terms);
             let traded = *self.block.traded();
             self.block.explain(order.name, claim.gateway, Detail::Traded(traded));
         }

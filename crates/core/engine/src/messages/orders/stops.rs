@@ -1,7 +1,6 @@
 //! Placing a stop. It runs at its commit, so that one which replaces another leaves no block without either.
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::{Effect, Fate, Key, Rejection, Size};
@@ -44,9 +43,7 @@ impl Engine {
             self.attach_label(order, label, &mut claim);
         }
         let checked = self.check_stop(&order, stop, claim);
-        let ends_both =
-            !self.block.has(OrderFix::RejectedStopReplacesNothing) && self.keys.is_cancelled(claim.ticket);
-        if let Some(legacy) = legacy.filter(|_| checked.is_ok() || ends_both) {
+        if let Some(legacy) = legacy.filter(|_| checked.is_ok()) {
             self.succeed(
                 &order,
                 &legacy,
@@ -130,10 +127,8 @@ impl Engine {
     /// Whether the position is open, and this entry or one before it in its chain has filled.
     fn has_opened(&self, stop: &Waiting, key: Key) -> bool {
         let (entry, side) = (OrderRef { key, ..stop.name }, stop.order.side);
-        let has_armed =
-            || self.block.has(OrderFix::MovedStopStaysArmed) && self.books.stops().has_armed(entry, side);
         self.accounts.positions().by_id(stop.position()).is_some_and(|it| it.lots * side.sign() < 0)
-            && (self.books.filled(entry).0 > 0 || has_armed())
+            && (self.books.filled(entry).0 > 0 || self.books.stops().has_armed(entry, side))
     }
 
     /// Likewise, for an entry that has yet to run. If the stop has overtaken it, its chain is taken to be that of the entry
@@ -141,8 +136,7 @@ impl Engine {
     fn was_opened_before(&self, stop: &Waiting, key: Key, replaces: Option<Key>) -> bool {
         let old = replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..stop.name }));
         let before = old.and_then(|old| old.trigger.entry).filter(|_| !self.is_queued(stop.name.sender, key));
-        self.block.has(OrderFix::MovedStopStaysArmed)
-            && [Some(key), before].into_iter().flatten().any(|key| self.has_opened(stop, key))
+        [Some(key), before].into_iter().flatten().any(|key| self.has_opened(stop, key))
     }
 
     /// Only its outcome is left of an entry that has ended, so one that only rested may never have filled.
@@ -150,8 +144,7 @@ impl Engine {
         let Fate::Ran { outcome, .. } = self.fate(stop.name.sender, key) else { return false };
         let Effect::Placed { market, filled: Size(1..), .. } = outcome.effect else { return false };
         let (take, order) = (self.keys.take_of(OrderRef { key, ..stop.name }), &stop.order);
-        !self.block.has(OrderFix::EntryOpensPosition)
-            || market == order.market && take.is_none_or(|it| it == (order.account, order.side.opposite()))
+        market == order.market && take.is_none_or(|it| it == (order.account, order.side.opposite()))
     }
 
     fn is_open(&self, stop: &Waiting, key: Key) -> bool {

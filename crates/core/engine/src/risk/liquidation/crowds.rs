@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId};
 
 use super::{Part, Sequel, Turn};
@@ -28,7 +27,7 @@ pub(super) struct Crowd {
 impl RiskPass<'_> {
     /// Finds the block's crowd if it has none yet, and closes the ring in it.
     pub(super) fn gather_crowd(&mut self, sequel: &mut Sequel) {
-        if sequel.crowd.is_some() || !self.block.has(MoneyFix::CrowdsCloseAtOnce) {
+        if sequel.crowd.is_some() {
             return;
         }
         let mut spent = BTreeSet::from_iter(self.risk.cut.all().take(MAX_CROWD_POSITIONS));

@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use std::iter::repeat;
 
 use tidewater_types::balance::FillKind;
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::{Part, Sequel, Turn};
@@ -235,14 +234,11 @@ impl RiskPass<'_> {
     /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
     /// own opposite positions take their part of the deficit first. Returns what is left of that.
     fn net_with_owner(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> i128 {
-        if !turn.pool.is_cross() && !self.block.has(MoneyFix::IsolatedNetsWithOwner) {
-            return deficit;
-        }
         let (position, price) = (self.accounts.positions()[part.slot], self.price_to_gain(part, deficit));
         let owner = self.accounts.owner(turn.pool.account).expect("it has a position");
         let (market, side, equity) =
             (position.market, position.closing_side(), self.standing(turn.pool).equity);
-        let others = self.accounts.holders_of(self.markets, owner, market, side).take(turn.closings_left);
+        let others = self.accounts.holders_of(owner, market, side).take(turn.closings_left);
         for other in Vec::from_iter(others) {
             while turn.closings_left > 0
                 && self.lots_in(part) > 0
@@ -273,7 +269,7 @@ impl RiskPass<'_> {
         let relief = div_up(amount, self.lots_in(part).into());
         let market = &self.markets[position.market];
         match market.price_to_gain(position.closing_side(), relief) {
-            ForcedPrice::At(price) if self.block.has(MoneyFix::ExactRelief) => {
+            ForcedPrice::At(price) => {
                 ForcedPrice::Beyond(price, relief - (market.lot_value(price) - market.worth()).abs())
             }
             price => price,

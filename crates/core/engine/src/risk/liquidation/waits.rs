@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Price, Side};
 
 use crate::accounts::Pool;
@@ -16,8 +15,7 @@ impl RiskPass<'_> {
     /// only the newest count for it.
     pub(super) fn may_have_slipped(&mut self, pool: Pool) -> bool {
         let now = self.now;
-        self.block.has(MoneyFix::NearSlipWaits)
-            && self.is_sound_at(pool, |market, side| market.best_recent_price(side, now))
+        self.is_sound_at(pool, |market, side| market.best_recent_price(side, now))
             && (self.worst_standing(pool).equity >= 0
                 || self.waited_ms(pool) < SLIP_WAIT_MS
                 || self.is_sound_at(pool, |market, _| market.imminent_price(now)))
@@ -51,7 +49,7 @@ impl RiskPass<'_> {
         let may_rebound = gain > 0
             && self.accounts.positions_in(pool).any(|(slot, it)| self.may_gain(it) && self.loss_of(slot) > 0);
         (self.worst_standing(pool).equity + gain >= 0 || may_rebound)
-            && (!self.block.has(MoneyFix::BankruptWaitsOnce) || self.waited_ms(pool) < NEXT_PRICE_WAIT_MS)
+            && self.waited_ms(pool) < NEXT_PRICE_WAIT_MS
     }
 
     /// All the bankrupt losers of a market wait together, however many blocks it takes to find them. The first call begins that.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::AccountId;
-use tidewater_types::fixes::MoneyFix;
 
 use super::Pledge;
 use crate::limits::{QUICK_SETTLING_STEPS, RING_DUST};
@@ -84,9 +83,7 @@ impl RiskPass<'_> {
         let waits = |id| {
             let market = &self.markets[id];
             let may_jump = market.prices.pending().is_some() || !self.liquidates_in(id);
-            market.is_frozen()
-                || market.is_unsettled
-                || may_jump && self.block.has(MoneyFix::PledgeAwaitsPrices)
+            market.is_frozen() || market.is_unsettled || may_jump
         };
         let (mut reached, mut debtors) = (BTreeSet::from([first]), vec![first]);
         let (mut spare, mut is_ring) = (0, false);

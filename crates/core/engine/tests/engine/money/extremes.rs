@@ -129,7 +129,7 @@ impl Trial {
         let seal = Seal { draw: self.rng.random(), ..Venue::SEAL };
         if let Some(old) = &mut self.old {
             old.seal(twin(&seal), &mut |_, _| {});
-            self.engine = Engine::import(&old.export());
+            self.engine = crate::venue::imported(old, self.now);
         } else {
             self.engine.seal(seal, &mut |_, _| {});
         }

@@ -67,8 +67,6 @@ pub struct Watch {
     were_bankrupt: BTreeSet<AccountId>,
     /// By market: what deleveraging has taken from winners.
     pub deleveraged: Vec<i128>,
-    /// Whether rules 4 are held to all that the manual says.
-    pub is_strict: bool,
 }
 
 impl Watch {
@@ -90,7 +88,6 @@ impl Watch {
             penalties: 0,
             pledges: Pledges::new(),
             deleveraged,
-            is_strict: false,
         }
     }
 

@@ -229,12 +229,12 @@ fn an_owner_gains_nothing_by_isolating_its_losing_side() {
 
 #[test]
 fn a_tier_that_was_removed_under_rules_4_stops_binding_with_the_upgrade() {
-    let mut venue = Venue::under(seal::Rules::V4);
+    let mut venue = Venue::beside_rules_4();
     let [ann, bob] = [(); 2].map(|()| venue.open(RICH * DOLLAR));
     venue.set_tiers(&[(50, 2)]);
     venue.trade(A, ann, bob, 100);
     venue.set_tiers(&[]);
-    venue.engine = tidewater_engine::Successor::of(venue.engine.snapshot()).finish(seal::Rules::V5);
+    venue.leave_rules_4();
     venue.seal();
     assert_eq!(venue.position(ann).maintenance_margin, Money(500 * DOLLAR));
 }

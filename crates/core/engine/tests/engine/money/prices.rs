@@ -171,7 +171,7 @@ fn liquidation_keeps_up_with_a_slide_of_0_4_percent_a_second() {
         [100, 400, 1_000]
             .map(|gap_ms| (1..).take_while(|&it| is_sold_in_a_slide(rules, 5 * it, gap_ms)).count() * 5)
     };
-    assert_eq!([Rules::V4, Rules::NEWEST].map(fastest), [[80, 60, 45]; 2]);
+    assert_eq!([Rules::V5, Rules::NEWEST].map(fastest), [[80, 60, 45]; 2]);
 }
 
 /// It is the slide below, for as long as that has a bid that the long can afford. No rule can pass both.

@@ -36,8 +36,7 @@ impl Watch {
         let Some(Answer::FullMarkets(markets)) = engine.query(SenderId::OPERATOR, &Query::FullMarkets) else {
             panic!()
         };
-        let (markets, is_newest, mut left_by_winners) =
-            (&markets, self.is_strict || engine.rules() == seal::Rules::NEWEST, BTreeSet::new());
+        let (markets, mut left_by_winners) = (&markets, BTreeSet::new());
         let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
         for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
             *equities.get_mut(&account).unwrap() -= gain;
@@ -78,10 +77,8 @@ impl Watch {
             }
             let is_dealt = matches!(records.get(at + 1), Some(Record::Balance(it))
                 if matches!(it.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }))
-                && (self.pools.real(fill.taker.account) != fill.taker.account
-                    && engine.rules() == seal::Rules::V4
-                    || owner(engine, self.pools.real(fill.maker.account))
-                        != owner(engine, self.pools.real(fill.taker.account)));
+                && (owner(engine, self.pools.real(fill.maker.account))
+                    != owner(engine, self.pools.real(fill.taker.account)));
             let is_at_mark = |it: &Fill| it.price == self.mark(it.market);
             let last = deal
                 .as_ref()
@@ -102,15 +99,11 @@ impl Watch {
                     (exact(self.mark(fill.market)) - self.bases[usize::from(fill.market.0)]).signum();
                 let is_trade = fill.taker.order.is_some()
                     || fill.maker.order.is_some() && !bankrupt.contains(&fill.taker.account);
-                if is_newest
-                    && is_trade
-                    && winning * lots[&(account, fill.market)] > 0
-                    && winning * bought < 0
-                {
+                if is_trade && winning * lots[&(account, fill.market)] > 0 && winning * bought < 0 {
                     left_by_winners.insert(fill.market);
                 }
                 *lots.get_mut(&(account, fill.market)).unwrap() += bought;
-                if is_newest && party.order.is_some() && self.pools.real(account) == account {
+                if party.order.is_some() && self.pools.real(account) == account {
                     let pool = Pool { markets, equity: equities[&account], lots: &|it| lots[&(account, it)] };
                     pool.check_fill(fill, party, bought, &risks[usize::from(fill.market.0)])?;
                 }

@@ -1,10 +1,9 @@
 //! What `docs/risk.md` says of the mark, against the prices that the honest oracles gave.
 
 use rand::prelude::*;
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
-use super::{FEW, Search, Verdict, assert_nothing_found, ensure, search};
+use super::{FEW, Search, Verdict, assert_nothing_found, ensure};
 
 /// A market's true prices.
 #[derive(Clone, Copy)]
@@ -27,12 +26,12 @@ impl Truth {
 
 impl Search {
     pub(super) fn check_marks(&mut self) -> Verdict {
-        let (now, is_newest) = (self.venue.now, self.venue.engine.rules() == Rules::NEWEST);
+        let now = self.venue.now;
         for ((truth, &(price, is_silent)), view) in
             self.truths.iter_mut().zip(&self.prices).zip(&self.watch.audit.markets)
         {
             if !is_silent {
-                let since = if price == truth.price && is_newest { truth.since } else { now };
+                let since = if price == truth.price { truth.since } else { now };
                 *truth = Truth {
                     range: [truth.range[0].min(price), truth.range[1].max(price)],
                     price,
@@ -42,7 +41,7 @@ impl Search {
                 };
             }
             let mark = view.mark.0;
-            if !is_newest || view.halted && self.venue.risk(view.id).delisted {
+            if view.halted && self.venue.risk(view.id).delisted {
                 truth.range = [truth.range[0].min(mark), truth.range[1].max(mark)];
                 continue;
             }
@@ -100,13 +99,4 @@ impl Search {
 #[test]
 fn no_slip_closes_a_sound_position_while_the_true_prices_move() {
     assert_nothing_found(FEW, 10, Search::run_slips_among_true_moves);
-}
-
-#[test]
-fn under_rules_4_one_does() {
-    let found = search(&FEW, 20, &|search: &mut Search| {
-        search.go_back_to_rules_4()?;
-        search.run_slips_among_true_moves()
-    });
-    assert!(found.contains_key("a slip closes a sound position"), "{found:#?}");
 }

@@ -1,0 +1,16 @@
+//! All that sets rules 6 apart from rules 5, which run on one engine. Nothing stores these names.
+
+use crate::seal::Rules;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fix {
+    /// Each client of a sender may have a dead-man switch of its own.
+    ClientsKeepOwnSwitches,
+}
+
+impl Rules {
+    #[inline(always)]
+    pub fn has(self, _: Fix) -> bool {
+        self >= Self::V6
+    }
+}
