@@ -18,6 +18,8 @@ pub struct Incoming<'a> {
     pub amends: bool,
     /// It will wait off the book for its trigger.
     pub is_stop: bool,
+    /// It has done so, and its trigger has been reached.
+    pub has_fired: bool,
     /// It is rejected if it has not run by this time.
     pub deadline: Option<&'a UnixMillis>,
     /// Likewise, and it is removed after this time.
@@ -36,6 +38,7 @@ impl<'a> Incoming<'a> {
             after: None,
             amends: false,
             is_stop: false,
+            has_fired: false,
             deadline: None,
             expires: None,
             label: None,
@@ -58,7 +61,7 @@ impl<'a> Incoming<'a> {
         };
         let amends = matches!(after, Some(Predecessor::Amend(_)));
         let after = after.as_ref().map(|(Predecessor::Replace(old) | Predecessor::Amend(old))| old);
-        Some(Self { name, terms, after, amends, is_stop: false, deadline: deadline.as_ref(), expires, label })
+        Some(Self { after, amends, deadline: deadline.as_ref(), expires, label, ..Self::plain(name, terms) })
     }
 
     #[inline(always)]

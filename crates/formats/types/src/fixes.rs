@@ -6,6 +6,10 @@ use crate::seal::Rules;
 pub enum Fix {
     /// Each client of a sender may have a dead-man switch of its own.
     ClientsKeepOwnSwitches,
+    /// A closing order keeps its fills from before the first that an unsettled market bars, whatever its holder's share.
+    CloseEndsWhereBarred,
+    /// Plain reduce-only orders give way before stops that have fired, whatever their prices.
+    FiredStopGivesWayLast,
 }
 
 impl Rules {

@@ -2,6 +2,7 @@
 
 use tidewater_types::Key;
 use tidewater_types::block::Removal;
+use tidewater_types::fixes::Fix;
 
 use super::order::{Resting, order_id};
 use super::stakes::StakeId;
@@ -45,6 +46,21 @@ impl Books {
 }
 
 impl Trading<'_> {
+    /// Call when the exits have been read, and when the rules have changed.
+    pub fn favour_exits(&mut self) {
+        for (sender, key) in
+            Vec::from_iter(self.books.exits.iter().map(|&((_, sender, _), key)| (sender, key)))
+        {
+            self.favour_exit(self.books.orders.find(order_id(sender, key)).expect("an exit rests"));
+        }
+    }
+
+    pub(super) fn favour_exit(&mut self, slot: Slot) {
+        if self.block.has(Fix::FiredStopGivesWayLast) {
+            self.books.reduce_only.favour_exit(&self.books.orders[slot], slot);
+        }
+    }
+
     /// Keeps the exits out of their stakes while those are killed. They do not leave their places on the book.
     pub(super) fn sparing(&mut self, exits: &[Slot], kill: impl FnOnce(&mut Self)) {
         for &slot in exits {
@@ -59,6 +75,7 @@ impl Trading<'_> {
             let location = self.books.orders.derived_mut(slot);
             (location.stake, location.cell) = (stake, self.books.stakes.add(stake, &order, slot));
             self.books.reduce_only.add(&order, slot);
+            self.favour_exit(slot);
         }
     }
 }

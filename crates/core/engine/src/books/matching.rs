@@ -53,14 +53,18 @@ enum Step {
 pub struct Plan {
     steps: Vec<Step>,
     pub makers: HashMap<AccountId, Maker>,
+    /// The last order that it met is one with which it may not trade.
+    pub is_barred: bool,
 }
 
 impl Trading<'_> {
     /// Works out what `taker` would do to at most `most` resting orders, and passes those that have ended. Of those
-    /// that cost something it meets at most `paid_for`.
-    pub fn plan(&mut self, taker: &Taker, most: usize, paid_for: usize) -> Reach {
+    /// that cost something it meets at most `paid_for`. A taker that only closes may be given the side of the
+    /// `winners`, and then ends before a fill that would change a position on it.
+    pub fn plan(&mut self, taker: &Taker, most: usize, paid_for: usize, winners: Option<Side>) -> Reach {
         let mut plan = mem::take(&mut self.books.plan);
-        let Plan { steps, makers } = &mut plan;
+        let Plan { steps, makers, is_barred } = &mut plan;
+        *is_barred = false;
         steps.clear();
         makers.clear();
         self.accounts.prefetch_account(taker.account);
@@ -113,6 +117,8 @@ impl Trading<'_> {
                     let maker = makers
                         .entry(order.account)
                         .or_insert_with(|| Maker::new(self.accounts, self.markets, order.position()));
+                    let has_winner =
+                        winners.is_some_and(|side| side != taker.side || side.sign() * maker.lots > 0);
                     match maker.fill(
                         (self.accounts, self.markets),
                         self.fee_rates(taker, order.account).maker_fee_ppm,
@@ -120,6 +126,7 @@ impl Trading<'_> {
                         taker.lots - reach.lots,
                     ) {
                         Err(cause) => steps.push(Step::Remove(slot, cause)),
+                        Ok(_) if has_winner => (reach.stopped, *is_barred) = (true, true),
                         Ok(size) => {
                             reach.lots += u64::from(size.0);
                             steps.push(Step::Fill(slot, size));

@@ -1,6 +1,6 @@
 //! The limits on what a match may add to a market's positions.
 
-use tidewater_types::{Rejection, Side};
+use tidewater_types::{MarketId, Rejection, Side};
 
 use super::Trading;
 use super::matching::Taker;
@@ -12,8 +12,7 @@ impl Trading<'_> {
     #[inline]
     pub(super) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
         let (market, open) = (&self.markets[taker.market], self.accounts.open_interest(taker.market));
-        if market.is_unsettled && market.winners().is_some_and(|side| self.changes_winners(side, taker, lots))
-        {
+        if self.winners_in_doubt(taker.market).is_some_and(|side| self.changes_winners(side, taker, lots)) {
             return Err(Rejection::OpenInterest);
         }
         let fits =
@@ -25,11 +24,11 @@ impl Trading<'_> {
         if added <= 0 || fits(added) { Ok(()) } else { Err(Rejection::OpenInterest) }
     }
 
-    /// Whether that check could reject a taker that only closes.
+    /// The side whose positions no trade may change.
     #[inline]
-    pub(super) fn may_bar_closing(&self, taker: &Taker) -> bool {
-        let market = &self.markets[taker.market];
-        market.is_unsettled && market.winners().is_some()
+    pub(super) fn winners_in_doubt(&self, market: MarketId) -> Option<Side> {
+        let market = &self.markets[market];
+        market.is_unsettled.then(|| market.winners())?
     }
 
     #[cold]

@@ -2,6 +2,7 @@
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::fees::FeeRates;
+use tidewater_types::fixes::Fix;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
@@ -24,7 +25,7 @@ impl Trading<'_> {
     #[inline]
     pub fn place(
         &mut self,
-        &Incoming { name, terms: order, .. }: &Incoming,
+        &Incoming { name, terms: order, has_fired, .. }: &Incoming,
         Guesses { stake, level }: Guesses,
         priority: Priority,
         inherited: Size,
@@ -108,7 +109,8 @@ impl Trading<'_> {
             }
         }
         if reduce_only && rest.remaining.0 > 0 {
-            rest.remaining = self.backed_part(&{ rest });
+            let is_exit = has_fired && self.block.has(Fix::FiredStopGivesWayLast);
+            rest.remaining = self.backed_part(&{ rest }, is_exit);
             if rest.remaining.0 == 0 && filled == 0 {
                 return Err(Rejection::WouldNotReduce);
             }
@@ -119,6 +121,9 @@ impl Trading<'_> {
                 self.books.annotate(&{ self.books.orders[slot] }, |note| note.add_fill(Size(filled)));
             }
             if reduce_only {
+                if has_fired {
+                    self.favour_exit(slot);
+                }
                 self.trim_reduce_only();
             }
         }
@@ -136,15 +141,17 @@ impl Trading<'_> {
         let is_whole = order.time_in_force == TimeInForce::FillOrKill;
         // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
         let is_closing = order.reduce_only && !is_whole;
-        // But one that open interest rejects removes nothing, so a holder with no share left must not try again and again.
-        let is_probing = is_closing && self.block.meter.room == 0 && self.may_bar_closing(taker);
+        let winners = self.winners_in_doubt(taker.market).filter(|_| is_closing);
+        let barring = winners.filter(|_| self.block.has(Fix::CloseEndsWhereBarred));
+        // Under rules 5 a barred one removes nothing, so a holder with no share left must not try again and again.
+        let is_probing = winners.is_some() && barring.is_none() && self.block.meter.room == 0;
         let paid_for = match () {
             () if is_closing && !is_probing => usize::MAX,
             // Once it is known to fill, it may overdraw for the trades.
             () if is_whole => self.block.meter.orders_paid_for(STEPS_PER_ORDER_MET),
             () => self.block.meter.orders_paid_for(2 * STEPS_PER_ORDER_MET),
         };
-        let reach = self.plan(taker, MAX_MATCHES, paid_for);
+        let reach = self.plan(taker, MAX_MATCHES, paid_for, barring);
         let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
         self.block.meter.steps += steps;
         // A rejection removes no order, so nobody would pay for a closing order's long walk.
@@ -155,10 +162,15 @@ impl Trading<'_> {
             self.block.meter.is_cut = reach.is_cut;
             return Err(if reach.is_cut { Rejection::Overloaded } else { Rejection::CannotFill });
         }
-        if is_probing && reach.is_cut {
+        if self.books.plan.is_barred && reach.orders_met - reach.orders_overdue == 1
+            || is_probing && reach.is_cut
+        {
             return Err(Rejection::OpenInterest);
         }
-        self.check_open_interest(taker, reach.lots)?;
+        // A plan that only closes adds no open interest.
+        if barring.is_none() {
+            self.check_open_interest(taker, reach.lots)?;
+        }
         self.block.meter.steps += steps;
         self.block.meter.is_cut = reach.is_cut;
         if is_closing {

@@ -1,5 +1,6 @@
 //! Resting reduce-only orders. Together they are never larger than the position that they close, so all the depth
-//! that they show is real. Those that are furthest from filling give way.
+//! that they show is real. Those that are furthest from filling give way, but [exits](super::exits) only after all
+//! others: a dead-man switch may remove those, and must not leave the position with none.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -19,13 +20,14 @@ use crate::scope::Scope;
 use crate::store::{Keyed, Slot};
 
 type Group = (AccountId, MarketId, Side);
-type Turn = (u32, Priority);
+/// The greatest gives way first. It begins with whether the order does so before the exits.
+type Turn = (bool, u32, Priority);
 
 #[derive(Default)]
 struct Closing {
     /// Of those that are alive.
     lots: u64,
-    /// In the order that they would fill. The dead leave when they are met or cleared.
+    /// The dead leave when they are met or cleared.
     orders: BTreeMap<Turn, Slot>,
 }
 
@@ -33,8 +35,8 @@ fn group(order: &Resting) -> Group {
     (order.account, order.market, order.side)
 }
 
-fn turn(order: &Resting) -> Turn {
-    (rank(order.side, order.price.0), order.priority)
+fn turn(order: &Resting, is_exit: bool) -> Turn {
+    (!is_exit, rank(order.side, order.price.0), order.priority)
 }
 
 /// Derived from the orders.
@@ -52,7 +54,7 @@ impl ReduceOnlyOrders {
     pub fn add(&mut self, order: &Resting, slot: Slot) {
         let closing = self.groups.entry(group(order)).or_default();
         closing.lots += u64::from(order.remaining.0);
-        closing.orders.insert(turn(order), slot);
+        closing.orders.insert(turn(order, false), slot);
         *self.parts.entry((group(order), order.sender)).or_default() += u64::from(order.remaining.0);
         self.unchecked.push(group(order));
     }
@@ -60,7 +62,8 @@ impl ReduceOnlyOrders {
     #[inline(never)]
     pub fn reduce(&mut self, order: &Resting, by: Size) {
         if by == order.remaining {
-            self.groups.get_mut(&group(order)).expect("the order rests").orders.remove(&turn(order));
+            let orders = &mut self.groups.get_mut(&group(order)).expect("the order rests").orders;
+            orders.remove(&turn(order, false)).or_else(|| orders.remove(&turn(order, true)));
         }
         self.subtract(group(order), order.sender, by.0.into());
     }
@@ -73,12 +76,18 @@ impl ReduceOnlyOrders {
         }
     }
 
-    /// For an order that is dead.
-    pub fn forget(&mut self, order: &Resting, slot: Slot) {
-        if let Some(closing) = self.groups.get_mut(&group(order))
-            && closing.orders.get(&turn(order)) == Some(&slot)
-        {
-            closing.orders.remove(&turn(order));
+    /// Takes the order out of its turn, and says whether it had one. A dead one may have lost it.
+    pub fn forget(&mut self, order: &Resting, slot: Slot) -> bool {
+        let Some(Closing { orders, .. }) = self.groups.get_mut(&group(order)) else { return false };
+        let own =
+            [false, true].map(|it| turn(order, it)).into_iter().find(|it| orders.get(it) == Some(&slot));
+        own.and_then(|it| orders.remove(&it)).is_some()
+    }
+
+    /// Has it give way only after every plain order.
+    pub fn favour_exit(&mut self, order: &Resting, slot: Slot) {
+        if self.forget(order, slot) {
+            self.groups.entry(group(order)).or_default().orders.insert(turn(order, true), slot);
         }
     }
 
@@ -108,16 +117,16 @@ impl ReduceOnlyOrders {
 }
 
 impl Trading<'_> {
-    /// How much of a new reduce-only order the position backs, after those that would fill before it.
-    pub(super) fn backed_part(&mut self, order: &Resting) -> Size {
+    /// How much of a new reduce-only order the position backs, after those that give way later.
+    pub(super) fn backed_part(&mut self, order: &Resting, is_exit: bool) -> Size {
         let lots = u64::from(order.remaining.0);
         let mut excess = self.excess(group(order), lots);
-        let mut before = Unbounded;
+        let (own, mut before) = (Included(turn(order, is_exit)), Unbounded);
         while excess > 0
-            && let Some(slot) = self.books.last_closing(group(order), (Included(turn(order)), before))
+            && let Some((turn, slot)) = self.books.last_closing(group(order), (own, before))
         {
             excess = excess.saturating_sub(self.books.orders[slot].remaining.0.into());
-            before = Excluded(turn(&self.books.orders[slot]));
+            before = Excluded(turn);
         }
         Size(lots.saturating_sub(excess) as u32)
     }
@@ -134,7 +143,7 @@ impl Trading<'_> {
 
     fn trim(&mut self, group: Group) {
         while let excess @ 1.. = self.excess(group, 0) {
-            let slot = self.books.last_closing(group, (Unbounded, Unbounded)).expect("they have lots");
+            let (_, slot) = self.books.last_closing(group, (Unbounded, Unbounded)).expect("they have lots");
             let order @ Resting { account, market, .. } = self.books.orders[slot];
             if excess >= order.remaining.0.into() {
                 self.remove(order.id(), Removal::ReduceOnly);
@@ -161,12 +170,12 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// The group's live order that would fill last, of those in `range`.
-    fn last_closing(&mut self, group: Group, range: (Bound<Turn>, Bound<Turn>)) -> Option<Slot> {
+    /// The group's live order that gives way first, of those in `range`.
+    fn last_closing(&mut self, group: Group, range: (Bound<Turn>, Bound<Turn>)) -> Option<(Turn, Slot)> {
         loop {
-            let (_, &slot) = self.reduce_only.groups.get(&group)?.orders.range(range).next_back()?;
+            let (&turn, &slot) = self.reduce_only.groups.get(&group)?.orders.range(range).next_back()?;
             if !self.is_dead(&self.orders[slot]) {
-                return Some(slot);
+                return Some((turn, slot));
             }
             self.reduce_only.forget(&self.orders[slot], slot);
         }

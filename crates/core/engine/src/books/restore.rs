@@ -94,6 +94,7 @@ impl Trading<'_> {
         Vec::from_iter(noted).into_iter().for_each(|name| _ = books.mark_noted(name));
         books.derive_stops();
         books.derive_expiries();
+        self.favour_exits();
         self.pass_again();
         self.books.levels.take_changes().for_each(drop);
     }

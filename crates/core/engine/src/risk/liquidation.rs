@@ -288,7 +288,7 @@ impl RiskPass<'_> {
             staying,
         };
         let mut trading = self.trading();
-        let reach = trading.plan(&taker, turn.orders_left, usize::MAX);
+        let reach = trading.plan(&taker, turn.orders_left, usize::MAX, None);
         trading.carry_out(&taker);
         trading.follow_trades();
         turn.orders_left -= reach.orders_met;

@@ -259,8 +259,7 @@ fn a_stop_that_waits_for_its_share_as_the_capacity_is_raised_has_the_models_reco
 }
 
 #[test]
-#[should_panic(expected = "seed 2082047, block 96")]
-fn known_issue_a_closing_order_with_no_share_left_gets_open_interest_only_if_that_bars_it() {
+fn a_closing_order_with_no_share_left_gets_open_interest_only_if_that_bars_it() {
     run(2_082_047);
 }
 

@@ -165,7 +165,11 @@ impl Trading<'_> {
                 order.time_in_force = TimeInForce::ImmediateOrCancel;
             }
             let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
-            self.place(&Incoming::plain(name, &order), Guesses { stake, level: NONE }, priority, Size(0))
+            self.books.plan.is_barred = false;
+            let incoming = Incoming { has_fired: true, ..Incoming::plain(name, &order) };
+            let result = self.place(&incoming, Guesses { stake, level: NONE }, priority, Size(0));
+            is_held_back |= self.books.plan.is_barred;
+            result
         });
 
         let filled = if let Ok(Effect::Placed { filled, .. }) = result { filled.0 } else { 0 };
@@ -174,7 +178,7 @@ impl Trading<'_> {
             (rest.filled.0, rest.misses) = (rest.filled.0.saturating_add(filled), 0);
             rest.order.size.0 = size.0 - filled;
         }
-        // It would not reduce while nearer orders cover its position, and a switch may yet remove those.
+        // It would not reduce while nearer orders cover its position, and those may yet go.
         let may_pass = |why| {
             matches!(
                 why,

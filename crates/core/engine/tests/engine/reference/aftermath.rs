@@ -60,6 +60,7 @@ impl Exchange {
         let group = |open: &Open| (open.order.account, open.order.market, open.order.side);
         let turn = |open: &Open| {
             (
+                !self.exits.contains(&open.name),
                 -direction(open.order.side) * i128::from(open.order.price.0),
                 self.arrivals.of(open.name).place_in_queue(),
             )

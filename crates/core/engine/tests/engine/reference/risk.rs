@@ -484,6 +484,7 @@ impl Exchange {
             size,
             self_trade,
             removes_winners,
+            only_closes: false,
         });
         self.follow_trades();
         (filled, self.equity(account) - before)

@@ -503,7 +503,7 @@ impl Reference {
         order.time_in_force = if is_piece { TimeInForce::ImmediateOrCancel } else { order.time_in_force };
         let effect = exchange.place(name, order).unwrap_or_else(Effect::Rejected);
         let (filled, tries_again) = match effect {
-            Effect::Placed { filled, .. } => (filled.0, is_market || is_piece),
+            Effect::Placed { filled, .. } => (filled.0, is_market || is_piece || exchange.was_barred),
             _ => (
                 0,
                 [Margin, OpenInterest, GrantLimit, StaleOracle, WouldNotReduce]

@@ -27,12 +27,15 @@ pub struct Take {
     pub size: i128,
     pub self_trade: SelfTrade,
     pub removes_winners: bool,
+    pub only_closes: bool,
 }
 
 #[derive(PartialEq)]
 pub enum Ending {
     MetItself,
     Cut,
+    /// By a fill that would change a winner's position, after so many other orders.
+    Barred(u32),
 }
 
 impl Open {
@@ -151,8 +154,18 @@ impl Exchange {
 
         self.check_margin(order, limit)?;
 
-        let take =
-            Take { name: Some(name), account, market, side, limit, size, self_trade, removes_winners: false };
+        let only_closes = order.reduce_only && time_in_force != FillOrKill;
+        let take = Take {
+            name: Some(name),
+            account,
+            market,
+            side,
+            limit,
+            size,
+            self_trade,
+            removes_winners: false,
+            only_closes,
+        };
         let paid_for = self.cut_at.get(&name).and_then(|cost| match time_in_force {
             FillOrKill => Some((cost + 31) / 4),
             _ => (!order.reduce_only).then_some((cost + 31) / 8),
@@ -183,11 +196,10 @@ impl Exchange {
             let shortfall = if ending == Some(Ending::Cut) { Overloaded } else { CannotFill };
             ensure(filled == size || time_in_force != FillOrKill, shortfall)?;
             let (open, terms) = (trial.open_interest(market), self.market(market));
-            let winning =
-                |exchange: &Self, it| (exchange.size(it, market) * terms.doubted_move().signum()).max(0);
-            let mut changes =
-                self.account_ids().into_iter().map(|it| winning(&trial, it) - winning(self, it));
-            ensure(changes.all(|it| it == 0), OpenInterest)?;
+            ensure(
+                !trial.has_other_winners_than(self, market) && ending != Some(Ending::Barred(0)),
+                OpenInterest,
+            )?;
             ensure(
                 open <= self.open_interest(market) || open * terms.lot() <= terms.max_open_interest,
                 OpenInterest,
@@ -195,6 +207,7 @@ impl Exchange {
         }
         let (filled, ending) = self.take_within(&take, paid_for);
         assert_eq!(ending == Some(Ending::Cut), self.cut_at.contains_key(&name), "{name:?}");
+        self.was_barred = matches!(ending, Some(Ending::Barred(_)));
         self.follow_trades();
         let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && ending.is_none();
         order.size = Size(if rests { (size - filled) as u32 } else { 0 });
@@ -212,6 +225,12 @@ impl Exchange {
             self.trim_closers();
         }
         Ok(Effect::Placed { market: order.market, filled: Size(filled as u32), resting: order.size })
+    }
+
+    fn has_other_winners_than(&self, before: &Self, market: MarketId) -> bool {
+        let side = before.market(market).doubted_move().signum();
+        let winning = |exchange: &Self, it| (exchange.size(it, market) * side).max(0);
+        self.account_ids().into_iter().any(|it| winning(self, it) != winning(before, it))
     }
 
     pub fn rates_of(&self, account: AccountId) -> Option<fees::FeeRates> {
@@ -285,6 +304,10 @@ impl Exchange {
                 *self = before;
                 self.drop_order(at, Removal::Margin);
                 continue;
+            }
+            if take.only_closes && self.has_other_winners_than(&before, take.market) {
+                *self = before;
+                return (filled, Some(Ending::Barred(met - 1)));
             }
             filled += size;
             self.open[at].order.size.0 -= fill.size.0;
