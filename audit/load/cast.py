@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from random import Random
 
-from audit.client.keys import OPERATOR, Signer
+from audit.client.keys import OPERATOR, ORACLE, Signer
 from audit.client.pool import Pool
 from audit.client.wire import Value, variant
 
@@ -53,6 +53,7 @@ async def onboard(pool: Pool, random: Random) -> Cast:
             price=PRICE,
         )
         await operate(pool, variant("ListMarket", spec))
+        await pool.perform(ORACLE, variant("Prices", [(market, PRICE)]))
     for deposit in DEPOSITS:
         owner = await holder()
         opened = await operate(pool, variant("OpenAccount", owner=owner, deposit=deposit))

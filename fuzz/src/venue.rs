@@ -65,10 +65,11 @@ pub fn messages(round: u64) -> Vec<Routed> {
         operate(Operation::OpenAccount { owner: ALICE, deposit: amount }),
         operate(Operation::OpenAccount { owner: BOB, deposit: Money(30_000_000) }),
         operate(Operation::ListMarket(market("BTC"))),
+        (SenderId::ORACLE, Action::Prices(vec![(MARKET, Price(10_000))])),
         (ALICE, Action::Place(order(0, Side::Buy, TimeInForce::PostOnly, 1))),
         (
             ALICE,
-            Action::Replace { old: key(5), order: order(0, Side::Buy, TimeInForce::GoodTillCancelled, 200) },
+            Action::Replace { old: key(6), order: order(0, Side::Buy, TimeInForce::GoodTillCancelled, 200) },
         ),
         (BOB, Action::Place(order(1, Side::Sell, TimeInForce::ImmediateOrCancel, 100))),
         (ALICE, Action::Cancel { order: key(999) }),

@@ -203,6 +203,7 @@ async fn watch_shows_a_rejected_order_in_a_market_that_was_listed_after_it_began
     let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
     let mut line = lines.next_line().await.unwrap().unwrap();
     run(venue.path(), "operator list-market NEW 100 --tick 1 --lot 1", 0);
+    run(venue.path(), "operator price NEW 100", 0);
     run(venue.path(), "place buy 1 NEW 200", 1);
     while !line.contains("price_band") {
         line = lines.next_line().await.unwrap().unwrap();

@@ -12,6 +12,7 @@ async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
     let venue = Venue::start().await;
     let (ok, rejected) = (|line: &str| run(venue.path(), line, 0), |line: &str| run(venue.path(), line, 1));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
+    ok("operator price M 100");
     assert_says(rejected("operator tiers M 5:2 9:4"), "leverages must fall");
     ok("operator tiers M 5:4 50:2");
     ok("operator fees alice --maker-fee-ppm -50 --taker-fee-ppm 0");

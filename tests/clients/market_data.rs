@@ -82,6 +82,7 @@ async fn labels_accounts_and_the_numbers_behind_outcomes() {
     let venue = Venue::start().await;
     let (ok, rejected) = (|line: &str| run(venue.path(), line, 0), |line: &str| run(venue.path(), line, 1));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
+    ok("operator price M 100");
 
     let placed = ok("place BUY 10 m 99 --label bid-1");
     ok("place buy 2 M 98");

@@ -11,6 +11,7 @@ async fn quotes_amendments_protection_and_limits() {
     let take =
         |size: &str| ok(&format!("place sell {size} M 99 --tif immediate-or-cancel --as bob --account 1"));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
+    ok("operator price M 100");
 
     let placed = ok("place buy 10 M 99");
     take("6");

@@ -18,6 +18,8 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     let venue = Venue::start().await;
     let (ok, rejected) = (|line: &str| run(venue.path(), line, 0), |line: &str| run(venue.path(), line, 1));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
+    assert_says(rejected("place sell 10 M 100 --as bob --account 1"), "stale");
+    ok("operator price M 100");
     ok("place sell 10 M 100 --as bob --account 1");
 
     ok("operator stop-trading");

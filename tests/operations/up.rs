@@ -145,6 +145,7 @@ fn the_demo_markets_move_and_trade_and_others_are_left_alone() {
         serde_json::from_str::<Value>(&succeed(dir.path(), &format!("{words} --json"))).unwrap()
     };
     succeed(dir.path(), "operator list-market MINE 100 --tick 0.01 --lot 1");
+    succeed(dir.path(), "operator price MINE 100");
     succeed(dir.path(), "place buy 1 MINE 100");
 
     eventually("a mark that moves, with the maker's book around it", || {

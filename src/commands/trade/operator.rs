@@ -70,7 +70,7 @@ pub enum Command {
     /// List a market
     ListMarket {
         symbol: String,
-        /// The mark until the oracle's first price
+        /// The mark until the oracles' first price. The market takes no orders before that
         price: String,
         /// The step between prices
         #[arg(long)]

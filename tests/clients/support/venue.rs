@@ -55,6 +55,8 @@ impl Venue {
         let mut venue = Self { operator, _oracle: JoinSet::new(), cluster, folder, _turn: turn };
 
         venue.operate(Operation::ListMarket(Self::market("BTC-PERP"))).await;
+        let prices = Action::Prices(vec![(MarketId(0), Price(MARK))]);
+        oracle.execute(prices.clone()).await.unwrap();
         for name in ["alice", "bob", "agent"] {
             let key = keys::read_or_generate(&venue.cluster.file().folder.sender_key(name)).unwrap();
             let onboard = Operation::Onboard { public_key: keys::public(&key), weight: 1 };
@@ -67,7 +69,7 @@ impl Venue {
         join_all((0..7).map(|gateway| venue.login("agent", gateway))).await;
         venue._oracle.spawn(async move {
             loop {
-                oracle.submit(Action::Prices(vec![(MarketId(0), Price(MARK))])).await;
+                oracle.submit(prices.clone()).await;
                 tokio::time::sleep(Duration::from_secs(2)).await;
             }
         });

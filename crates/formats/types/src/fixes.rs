@@ -8,6 +8,8 @@ pub enum Fix {
     ClientsKeepOwnSwitches,
     /// A closing order keeps its fills from before the first that an unsettled market bars, whatever its holder's share.
     CloseEndsWhereBarred,
+    /// A market is stale from its listing until the oracles have priced it.
+    NewMarketIsStale,
     /// Plain reduce-only orders give way before stops that have fired, whatever their prices.
     FiredStopGivesWayLast,
 }

@@ -11,7 +11,7 @@ import tidewater as tw
 async def test_fills_and_positions_come_as_the_queries_show_them(client: tw.Client, login: Login) -> None:
     operator = await login("operator")
     (ann, hers), (bob, his) = [await new_trader(client, operator) for _ in range(2)]
-    market = await new_market(operator)
+    market = await new_market(login)
     fills, margin = await ann.watch_fills(hers), await ann.watch_margin(hers)
     assert (await anext(margin))[1].margin.positions == []
 

@@ -11,7 +11,7 @@ from tidewater import actions, outcomes, streams
 async def test_an_isolated_position_gets_margin_and_gives_it_back(client: tw.Client, login: Login) -> None:
     operator = await login("operator")
     (ann, hers), (bob, his) = [await new_trader(client, operator) for _ in range(2)]
-    market, feed = await new_market(operator), await ann.watch_account(hers)
+    market, feed = await new_market(login), await ann.watch_account(hers)
     await operator.execute(actions.SetTiers(market, [actions.Tier(D(3), 2)]))
     await operator.execute(actions.SetFees(ann.id, actions.FeeRates(0, 0)))
     await ann.execute(actions.GrantSupervisor(hers, bob.id))

@@ -5,7 +5,7 @@ import pytest
 
 import tidewater as tw
 from tidewater import Client, Order, Place, Sender, outcomes
-from tidewater.actions import ListMarket, MarketSpec, Side
+from tidewater.actions import ListMarket, MarketSpec, Prices, Side
 from tidewater.views import Level
 
 Login = Callable[[str], Awaitable[Sender]]
@@ -19,6 +19,7 @@ def order(account: int, side: Side, size: int, price: int, label: str | None = N
 async def test_the_public_sees_what_labelled_orders_trade(client: Client, login: Login) -> None:
     operator, alice, bob = [await login(name) for name in ("operator", "alice", "bob")]
     await operator.execute(ListMarket(MarketSpec(MARKET, ONE, ONE, ONE, 1000, 20, 0, 1000, Decimal(100))))
+    await (await login("oracle")).execute(Prices({MARKET: Decimal(100)}))
     public = client.public()
     with pytest.raises(tw.QueryFailed):
         await public.account(0)

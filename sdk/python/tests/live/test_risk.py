@@ -3,15 +3,15 @@
 import os
 from decimal import Decimal as D
 
-from test_venue import Login, effect, new_market, new_trader
+from test_venue import Login, effect, new_market, new_trader, open_market
 
 import tidewater as tw
 from tidewater import actions, outcomes, streams
 
 
 async def test_a_bad_price_is_named_and_stops_no_other(login: Login) -> None:
-    operator, oracle = await login("operator"), await login("oracle")
-    good, bad = [await new_market(operator) for _ in range(2)]
+    oracle = await login("oracle")
+    good, bad = [await new_market(login) for _ in range(2)]
     cases = [({good: D(101), bad: D("100.3")}, bad), ({good: D("100.5"), "UNLISTED": D(1)}, "UNLISTED")]
     for prices, named in cases:
         priced = await effect(oracle, actions.Prices(prices))
@@ -23,7 +23,7 @@ async def test_a_bad_price_is_named_and_stops_no_other(login: Login) -> None:
 async def test_a_market_is_stopped_changed_and_settled(client: tw.Client, login: Login) -> None:
     operator = await login("operator")
     (maker, mine), (taker, theirs) = [await new_trader(client, operator) for _ in range(2)]
-    market, feed = await new_market(operator), await maker.watch_account(mine)
+    market, feed = await new_market(login), await maker.watch_account(mine)
 
     await operator.execute(actions.StopTrading())
     assert (await maker.status()).stopped
@@ -46,7 +46,7 @@ async def test_a_market_may_have_a_tiny_tick_and_any_script(client: tw.Client, l
     operator, symbol, price = await login("operator"), f"币安人生-{os.urandom(2).hex()}", D("9E-7")
     (maker, mine), (taker, theirs) = [await new_trader(client, operator) for _ in range(2)]
     spec = actions.MarketSpec(symbol, D("1E-7"), D(100), D(100), 1000, 20, 0, 0, price)
-    assert isinstance(await effect(operator, actions.ListMarket(spec)), outcomes.Listed)
+    await open_market(login, spec)
 
     await maker.execute(tw.Place(tw.Order(mine, symbol, "buy", D(1_000_000), price)))
     await taker.execute(tw.Place(tw.Order(theirs, symbol, "sell", D(500_000), price)))

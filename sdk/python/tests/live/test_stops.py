@@ -12,7 +12,7 @@ from tidewater import actions, outcomes, streams
 async def test_a_bracket_closes_its_position_and_shows_in_the_past(client: tw.Client, login: Login) -> None:
     operator, oracle = await login("operator"), await login("oracle")
     (trader, mine), (maker, theirs) = [await new_trader(client, operator) for _ in range(2)]
-    market, feed = await new_market(operator), await trader.watch_account(mine)
+    market, feed = await new_market(login), await trader.watch_account(mine)
 
     def exit_at(trigger: tw.Trigger, reduce_only: bool = True) -> tw.Place:
         return tw.Place(

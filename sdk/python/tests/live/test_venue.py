@@ -34,18 +34,23 @@ async def new_trader(client: tw.Client, operator: tw.Sender) -> tuple[tw.Sender,
     return trader, opened.account
 
 
-async def new_market(operator: tw.Sender) -> str:
+async def new_market(login: Login) -> str:
     spec = actions.MarketSpec(
         f"T{os.urandom(4).hex().upper()}", D("0.5"), D("0.01"), D("0.01"), 1000, 20, 0, 0, D(100)
     )
-    assert isinstance(await effect(operator, actions.ListMarket(spec)), outcomes.Listed)
+    await open_market(login, spec)
     return spec.symbol
+
+
+async def open_market(login: Login, spec: actions.MarketSpec) -> None:
+    assert isinstance(await effect(await login("operator"), actions.ListMarket(spec)), outcomes.Listed)
+    await (await login("oracle")).execute(actions.Prices({spec.symbol: spec.price}))
 
 
 async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login: Login) -> None:
     operator = await login("operator")
     (maker, mine), (taker, theirs) = [await new_trader(client, operator) for _ in range(2)]
-    market = await new_market(operator)
+    market = await new_market(login)
     book, trades = await maker.watch_book(market), await maker.watch_trades(market)
     account, blocks = await maker.watch_account(mine), await operator.watch_blocks()
     assert isinstance((await anext(book))[1], streams.BookSnapshot)
@@ -105,7 +110,7 @@ async def test_an_agent_rests_more_than_a_page_of_orders_and_is_revoked(
     client: tw.Client, login: Login
 ) -> None:
     operator, key = await login("operator"), tw.SigningKey.generate()
-    (owner, account), market = await new_trader(client, operator), await new_market(operator)
+    (owner, account), market = await new_trader(client, operator), await new_market(login)
     await owner.execute(key.mint(owner.id))
     agent = await client.login(key)
     assert agent.holder == owner.id
@@ -136,7 +141,7 @@ async def test_a_customer_is_enrolled_and_outlives_its_retired_key(client: tw.Cl
 
 async def test_the_operator_and_the_oracle(client: tw.Client, login: Login) -> None:
     operator = await login("operator")
-    (trader, account), market = await new_trader(client, operator), await new_market(operator)
+    (trader, account), market = await new_trader(client, operator), await new_market(login)
     policy = await trader.policy()
     for action in (
         actions.Deposit(account, amount=D(1)),

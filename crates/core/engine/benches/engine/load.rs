@@ -96,6 +96,7 @@ impl Load {
                 price: Price(MARK),
             }));
         }
+        load.set_marks(MARK);
         let skew = Zipf::new(MARKETS.into(), market_skew).expect("the skew is not negative");
         for number in 0..MAKERS + quiet {
             let (accounts, markets) = if number < MAKERS { (125, 30) } else { (1, 3) };

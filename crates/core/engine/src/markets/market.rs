@@ -78,7 +78,7 @@ impl Row for Market {}
 
 impl Market {
     /// `OutOfRange` unless the terms are within their limits.
-    pub fn new(id: MarketId, spec: MarketSpec, now: UnixMillis) -> Result<Self, Rejection> {
+    pub fn new(id: MarketId, spec: MarketSpec, marked_at: UnixMillis) -> Result<Self, Rejection> {
         let tick_value = tick_value(&spec).ok_or(Rejection::OutOfRange)?;
         let mut market = Self {
             id,
@@ -96,7 +96,7 @@ impl Market {
             liquidates_from: 0,
             is_unsettled: false,
             basis: Basis::at(i128::from(spec.price.0) * i128::from(tick_value)),
-            prices: Prices::new(now),
+            prices: Prices::new(marked_at),
             funding: Funding::default(),
             spec,
         };

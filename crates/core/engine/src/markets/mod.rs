@@ -27,6 +27,7 @@ pub use self::leverage::Leverage;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
 use self::oracles::Oracle;
 pub use self::oracles::Vote;
+pub use self::price_guard::NEVER_MARKED;
 use self::terms::OrderTerms;
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
 use crate::store::{Table, Visit, Whole, prefetch};
@@ -167,11 +168,11 @@ impl Markets {
         (0..self.table.len() as u16).map(MarketId)
     }
 
-    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis) -> Result<MarketId, Rejection> {
+    pub fn list(&mut self, spec: &MarketSpec, marked_at: UnixMillis) -> Result<MarketId, Rejection> {
         if self.table.len() == MAX_MARKETS {
             return Err(Rejection::OutOfRange);
         }
-        let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
+        let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), marked_at)?;
         // Clients may write a symbol in any case, so a twin would take another market's orders.
         if self.table.iter().any(|listed| listed.spec.symbol.eq_ignore_ascii_case(&spec.symbol)) {
             return Err(Rejection::AlreadyExists);

@@ -14,6 +14,9 @@ use super::market::Market;
 use super::oracles::Vote;
 use crate::limits::{FAR_PRICE_WAIT_MS, NEXT_PRICE_WAIT_MS, PRICE_SLOT_MS};
 
+/// A time so long ago that the mark is stale.
+pub const NEVER_MARKED: UnixMillis = 0;
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Range {
     low: Price,
@@ -103,7 +106,8 @@ impl Prices {
 
 impl Market {
     pub fn set_mark(&mut self, price: Price, now: UnixMillis) {
-        self.was_closed |= self.is_stale(now);
+        // Before its first mark it has no position for which liquidation would have to pause.
+        self.was_closed |= self.is_stale(now) && self.prices.marked_at != NEVER_MARKED;
         (self.mark, self.prices.pending) = (price, None);
         self.prices.marked_at = self.prices.marked_at.max(self.prices.heard_at);
     }

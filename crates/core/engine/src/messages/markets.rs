@@ -1,6 +1,7 @@
 //! The messages about a market: the operator lists it, halts it, gives it new terms and delists it, and the oracles price it.
 
 use tidewater_types::detail::Detail;
+use tidewater_types::fixes::Fix;
 use tidewater_types::margin::MarketTiers;
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
@@ -10,11 +11,12 @@ use crate::Engine;
 use crate::block::name_of;
 use crate::controls::Setting;
 use crate::limits::MAX_DEPOSITS;
-use crate::markets::Vote;
+use crate::markets::{NEVER_MARKED, Vote};
 
 impl Engine {
     pub(super) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
-        let market = self.markets.list(spec, self.clock.now())?;
+        let marked_at = if self.block.has(Fix::NewMarketIsStale) { NEVER_MARKED } else { self.clock.now() };
+        let market = self.markets.list(spec, marked_at)?;
         self.books.add_market();
         self.accounts.add_market();
         Ok(market)

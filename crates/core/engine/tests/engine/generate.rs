@@ -134,6 +134,11 @@ impl Traffic {
             key: Key::new(self.now, n),
             action: Action::Operate(operation.into()),
         });
+        // The last market awaits the usual traffic's prices.
+        let prices = (0..MARKETS - 1).map(MarketId).zip(self.marks.iter().map(|&it| Price(it))).collect();
+        let opening =
+            Entry { sender: SenderId::ORACLE, key: Key::new(self.now, 0), action: Action::Prices(prices) };
+        let entries = entries.chain(self.rules.has(fixes::Fix::NewMarketIsStale).then_some(opening));
         entries.map(|entry| Routed::new(GatewayId(0), Default::default(), entry)).collect()
     }
 

@@ -158,7 +158,7 @@ fn the_largest_positions_in_every_market_survive_the_largest_moves() {
     let mut venue = Venue::new();
     let markets: Vec<MarketId> = (1..MAX_MARKETS as u16).map(MarketId).collect();
     for market in markets.iter().chain([&MarketId(u16::MAX)]) {
-        venue.operate(Operation::ListMarket(MarketSpec {
+        venue.list_with(MarketSpec {
             symbol: format!("M{market}"),
             tick_micros: 1 << 16,
             lot_micros: 1_000_000,
@@ -168,7 +168,7 @@ fn the_largest_positions_in_every_market_survive_the_largest_moves() {
             maker_fee_ppm: MAX_FEE_PPM,
             taker_fee_ppm: MAX_FEE_PPM,
             price: Price(1),
-        }));
+        });
         let terms = Terms { max_open_interest: Some(Money(MAX_DEPOSITS)), ..Terms::default() };
         venue.operate(Operation::Control(Control::SetTerms { market: *market, terms }));
     }

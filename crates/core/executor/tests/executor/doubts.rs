@@ -37,6 +37,8 @@ fn narrowed() -> Narrowed {
         let spec = MarketSpec { symbol: format!("M{number}"), ..listed[0].spec.clone() };
         world.operate(Operation::ListMarket(spec));
     }
+    let prices = (1..40).map(|number| (MarketId(number), listed[0].spec.price));
+    world.submit(0, SenderId::ORACLE, Action::Prices(prices.collect()));
     // So many accounts that tombstones outlast a few blocks.
     (0..400).for_each(|_| world.operate(Operation::OpenAccount { owner: ALICE, deposit: Money(1) }));
     let grant = |markets| Action::Grant { account: AccountId(0), agent: BOB, markets, expires: None };

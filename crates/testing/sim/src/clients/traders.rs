@@ -117,9 +117,10 @@ impl Traders {
         .collect()
     }
 
-    /// With the owners' first choices of leverage.
+    /// With the owners' first choices of leverage, and the prices that open the markets.
     pub fn grants() -> impl Iterator<Item = (SenderId, Action)> {
-        (0..ACCOUNTS).flat_map(|account| {
+        let prices = (0..MARKETS).map(|market| (MarketId(market), Price(FIRST_PRICE)));
+        let grants = (0..ACCOUNTS).flat_map(|account| {
             let supervisor = (account < ACCOUNTS - 1)
                 .then(|| orders::Supervisor { account: AccountId(account), agent: SUPERVISOR }.into());
             let actions = [grant(account)]
@@ -127,7 +128,8 @@ impl Traders {
                 .chain(supervisor)
                 .chain(leverage::first_choice(AccountId(account)));
             actions.map(move |action| (SenderId(OWNERS.start + account), action))
-        })
+        });
+        grants.chain([(SenderId::ORACLE, Action::Prices(prices.collect()))])
     }
 
     pub fn weights() -> Vec<(HolderId, u32)> {

@@ -391,7 +391,7 @@ impl Exchange {
             self.markets.iter().all(|market| !market.spec.symbol.eq_ignore_ascii_case(&spec.symbol)),
             AlreadyExists,
         )?;
-        self.markets.push(Market::new(spec, self.now));
+        self.markets.push(Market::new(spec));
         Ok(Effect::Listed { market: MarketId(self.markets.len() as u16 - 1) })
     }
 }

@@ -79,11 +79,11 @@ pub struct Controls {
 }
 
 impl Market {
-    pub fn new(spec: MarketSpec, now: u64) -> Self {
+    pub fn new(spec: MarketSpec) -> Self {
         let mark = spec.price.0.into();
         Self {
             mark,
-            priced_at: now,
+            priced_at: 0,
             heard_at: 0,
             votes: Votes::new(),
             pending: None,
@@ -111,7 +111,7 @@ impl Market {
     }
 
     fn set_mark(&mut self, price: i128, now: u64) {
-        self.pause.is_owed |= self.is_stale(now);
+        self.pause.is_owed |= self.is_stale(now) && self.priced_at > 0;
         (self.mark, self.priced_at) = (price, self.priced_at.max(self.heard_at));
         self.pending = None;
     }
@@ -361,7 +361,9 @@ impl Exchange {
             market.replaced.retain(|&(_, at)| now < at.saturating_add(3_600_000));
             market.leverage =
                 market.replaced.iter().map(|it| it.0).fold(market.spec.max_leverage.into(), i128::max);
-            market.pause.follow(market.delisted || !market.halted && !market.is_stale(now), now);
+            if market.priced_at > 0 || market.delisted {
+                market.pause.follow(market.delisted || !market.halted && !market.is_stale(now), now);
+            }
         }
     }
 

@@ -1,4 +1,3 @@
-use tidewater_types::action::Operation;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -8,7 +7,7 @@ use crate::venue::{DOLLAR, Venue, restored, spec};
 #[test]
 fn a_hedger_that_is_bankrupt_by_a_lagging_mark_waits_2_s_of_a_long_slide() {
     let mut venue = Venue::new();
-    venue.operate(Operation::ListMarket(MarketSpec { max_leverage: 100, ..spec("B") }));
+    venue.list_with(MarketSpec { max_leverage: 100, ..spec("B") });
     let [ann, bob] = [11_500, 1_000_000].map(|dollars| venue.open(dollars * DOLLAR));
     venue.seal();
     venue.trade(A, ann, bob, 1_000);
@@ -29,7 +28,7 @@ fn a_hedger_that_is_bankrupt_by_a_lagging_mark_waits_2_s_of_a_long_slide() {
 #[test]
 fn and_more_of_them_than_a_block_reviews_wait_together() {
     let mut venue = Venue::new();
-    venue.operate(Operation::ListMarket(MarketSpec { max_leverage: 100, ..spec("B") }));
+    venue.list_with(MarketSpec { max_leverage: 100, ..spec("B") });
     let bob = venue.open(1_000_000 * DOLLAR);
     for _ in 0..600 {
         let hedger = venue.open(115 * DOLLAR);
