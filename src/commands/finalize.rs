@@ -21,7 +21,7 @@ pub struct Args {
 
 /// Exits with 1 if it is refused, which changes nothing.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
+    let cluster = ClusterFile::load(&Folder::new(&args.dir).cluster_file())?;
     let without = Vec::from_iter(args.without.iter().map(|name| name.0));
     for node in &without {
         anyhow::ensure!(cluster.contains(*node), "this venue has no {node}");
@@ -31,7 +31,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             "There is nothing to finalize: rules {rules} are in effect, and no node has later ones."
         ))?,
         Finalized::Now(rules) => {
-            print(format_args!("The upgrade is final, and rules {rules} are in effect."))?
+            print(format_args!("The upgrade is final, and rules {rules} are in effect."))?;
+            // The operator's key may be kept elsewhere, and most venues have nothing to recall.
+            if let Err(error) = super::trade::recall(args.dir) {
+                print(format_args!(
+                    "If this venue has ever run release 0.4.0 or older, now run `tidewater operator recall`. It could not be \
+                     run from here: {error:#}"
+                ))?;
+            }
         }
         Finalized::Refused(causes) => {
             print("The upgrade is NOT finalized, and nothing has changed.")?;

@@ -13,11 +13,12 @@ mod show;
 mod stops;
 mod views;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use tidewater_config::keys;
 
-use self::session::VenueDir;
+use self::session::{Venue, VenueDir};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,6 +42,12 @@ pub enum Command {
         #[command(flatten)]
         dir: VenueDir,
     },
+}
+
+/// Runs `operator recall` on the venue of this folder.
+pub fn recall(dir: PathBuf) -> anyhow::Result<()> {
+    let recall = async { operator::recall::run(&Venue::in_folder(dir).login("operator").await?).await };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(recall)
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -11,6 +11,7 @@ mod oracles;
 mod order_trail;
 pub mod past;
 mod reach;
+pub mod recall;
 mod reference;
 mod sheet;
 mod signers;
@@ -67,6 +68,8 @@ pub enum Command {
         #[arg(long, value_parser = reference::parse)]
         reference: String,
     },
+    /// Tell the venue what release 0.4.0 did not note of its payments and stops. `finalize` runs this by itself
+    Recall,
     /// List a market
     ListMarket {
         symbol: String,
@@ -254,6 +257,7 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
             };
             Action::ListMarket { spec }
         }
+        Command::Recall => return recall::run(&session).await.map(|()| ExitCode::SUCCESS),
         Command::Halt { market } => Action::Halt { market },
         Command::Resume { market } => Action::Resume { market },
         Command::ReduceOnly { market } => Action::ReduceOnly { market },

@@ -81,6 +81,11 @@ impl VenueDir {
 }
 
 impl Venue {
+    /// As a command that is given only `--dir` has it.
+    pub fn in_folder(path: PathBuf) -> Self {
+        Self { dir: VenueDir { path }, signer: None, gateway: 0, json: false, replaces_a_key: false }
+    }
+
     /// What is public can be read by somebody who has no key.
     pub async fn visit(self, is_public: bool) -> anyhow::Result<Session> {
         if !is_public || self.signer.is_some() || self.dir.key_file(DEFAULT_TRADER).exists() {

@@ -1,6 +1,7 @@
 //! The operator's dealings with customers.
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::block::OrderRef;
 use tidewater_types::later::Delimited;
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Digest, HolderId, PublicKey, SenderId, admin, operators};
@@ -47,6 +48,10 @@ pub enum Admin {
     RemoveOperatorKey { sender: u32 },
     /// Turns a proposal down, or takes it back.
     DropProposal { id: Hex },
+    /// Gives the exact reference of a payment that release 0.4.0 or older made, so that any which looks the same names it too.
+    RecallPayment { reference: String },
+    /// Says that this resting reduce-only order is a stop which fired under release 0.4.0.
+    RecallStop { sender: u32, order: Key },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -189,6 +194,10 @@ impl Admin {
             }
             Self::RemoveOperatorKey { sender } => A::RemoveOperatorKey(Delimited(SenderId(sender))),
             Self::DropProposal { id } => A::DropProposal(Delimited(Digest(id.0))),
+            Self::RecallPayment { ref reference } => A::RecallPayment(Delimited(reference.clone())),
+            Self::RecallStop { sender, order } => {
+                A::RecallStop(Delimited(OrderRef { sender: SenderId(sender), key: order.0 }))
+            }
             Self::Disconnect { holder } => A::Disconnect { holder: HolderId(holder) },
         })
     }
@@ -229,6 +238,8 @@ impl From<admin::Admin> for Admin {
             },
             A::RemoveOperatorKey(Delimited(sender)) => Self::RemoveOperatorKey { sender: sender.0 },
             A::DropProposal(Delimited(id)) => Self::DropProposal { id: Hex(id.0) },
+            A::RecallPayment(Delimited(reference)) => Self::RecallPayment { reference },
+            A::RecallStop(Delimited(it)) => Self::RecallStop { sender: it.sender.0, order: Key(it.key) },
             A::Disconnect { holder } => Self::Disconnect { holder: holder.0 },
         }
     }

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::admin::Admin;
 use crate::balance::Transfer;
 use crate::block::OrderRef;
 use crate::fixes::Fix;
@@ -188,7 +189,7 @@ pub enum Operation {
     },
     SetBudgets(Budgets),
     Control(crate::risk::Control),
-    Admin(crate::admin::Admin),
+    Admin(Admin),
     SetTiers(Delimited<MarketTiers>),
     /// Until `Resume` or `Halt`, the market takes only orders that close. It ends a halt.
     ReduceOnly(Delimited<MarketId>),
@@ -264,7 +265,15 @@ impl Action {
     /// Whether an engine that runs these rules can decode it. Any other takes it for the end of its batch.
     #[inline]
     pub fn is_known_under(&self, rules: Rules) -> bool {
-        rules.has(Fix::ClientsKeepOwnSwitches) || !matches!(self, Self::ClientDeadMan(_))
+        match self {
+            Self::ClientDeadMan(_) => rules.has(Fix::ClientsKeepOwnSwitches),
+            Self::Operate(it)
+                if let Operation::Admin(Admin::RecallPayment(_) | Admin::RecallStop(_)) = **it =>
+            {
+                rules.has(Fix::OperatorRecallsRules4)
+            }
+            _ => true,
+        }
     }
 
     /// Tells a retry from a key that was reused for other content.

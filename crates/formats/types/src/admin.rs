@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::block::OrderRef;
 use crate::later::Delimited;
 use crate::operators::{OperatorKey, OperatorKeyView, Proposal};
 use crate::venue::Identity;
@@ -45,6 +46,10 @@ pub enum Admin {
     RemoveOperatorKey(Delimited<SenderId>),
     /// By its id.
     DropProposal(Delimited<Digest>),
+    /// Gives the exact reference of a payment that rules 4 or older made. Any that looks the same then names it too. It moves no money.
+    RecallPayment(Delimited<String>),
+    /// Says that this resting reduce-only order is a stop which fired under rules 4. It is then spared as any other is.
+    RecallStop(Delimited<OrderRef>),
 }
 
 /// For the operator and the reader.

@@ -12,6 +12,8 @@ pub enum Fix {
     NewMarketIsStale,
     /// Plain reduce-only orders give way before stops that have fired, whatever their prices.
     FiredStopGivesWayLast,
+    /// The operator can tell the engine what rules 4 did not note of a payment or a stop.
+    OperatorRecallsRules4,
 }
 
 impl Rules {

@@ -477,6 +477,8 @@ class Admin(Tagged):
         "set_operator_key",
         "remove_operator_key",
         "drop_proposal",
+        "recall_payment",
+        "recall_stop",
     ]
     sender: int | UnsetType = UNSET
     holder: int | UnsetType = UNSET
@@ -495,6 +497,7 @@ class Admin(Tagged):
     roles: list[Role] | UnsetType = UNSET
     daily_limit: Decimal | UnsetType = UNSET
     id: str | UnsetType = UNSET
+    order: UUID | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         self.deposit = UNSET if self.deposit is UNSET else _plain(self.deposit)

@@ -21,7 +21,7 @@ use crate::commands::trade::session::{Session, explain};
 
 /// The blocks in which the operator acted within these times, in the order that they ran, whether some may be missing,
 /// and its keys. The engine lists them, but for those of the first rules.
-async fn activities(
+pub(super) async fn activities(
     session: &Session,
     since: UnixMillis,
     until: UnixMillis,

@@ -1,12 +1,14 @@
 //! Which payment a reference names. People copy references from banks' files and pages, which adds what nobody can see.
 
-use tidewater_types::Digest;
 use tidewater_types::admin::MAX_REFERENCE_BYTES;
+use tidewater_types::{Digest, Rejection};
 use unicode_normalization::UnicodeNormalization;
 
 use super::Access;
+use super::registry::{Fact, Subject};
 
-/// What files put around a field. Rules 4 kept only a hash, so their payments can be sought in these forms alone.
+/// What files put around a field. Rules 4 kept only a hash, so their payments can be sought in these forms alone, until
+/// the operator recalls them.
 const OLD_STARTS: [&str; 4] = ["", " ", "\t", "\u{feff}"];
 const OLD_ENDS: [&str; 8] = ["", " ", "\t", "\u{a0}", "\r", "\n", "\r\n", " \r"];
 
@@ -31,10 +33,26 @@ impl Access {
             let mut old_forms = OLD_STARTS
                 .iter()
                 .flat_map(|start| OLD_ENDS.map(|end| kept_as(&format!("{start}{look}{end}"))));
-            old_forms.find(|it| self.registry.payment(it.hash).is_some()).unwrap_or_else(|| kept_as(&look))
+            old_forms.find(|it| self.registry.payment(it.hash).is_some()).unwrap_or_else(|| {
+                let clean = kept_as(&look);
+                match self.registry.table.by_id(Subject::Alias(clean.hash)) {
+                    Some(&Fact::Alias { exact, .. }) => Reference { hash: exact, ..clean },
+                    _ => clean,
+                }
+            })
         } else {
             exact
         }
+    }
+
+    /// Has every reference that looks like `text` name the payment that is kept by that very text, if none has one of its own.
+    pub fn recall_payment(&mut self, text: &str) -> Result<(), Rejection> {
+        let [exact, look] = [text, &as_it_looks(text)].map(|it| Digest::of(it.as_bytes()));
+        self.registry.payment(exact).ok_or(Rejection::UnknownReference)?;
+        if self.registry.table.find(Subject::Alias(look)).is_none() {
+            self.registry.put(Fact::Alias { look, exact });
+        }
+        Ok(())
     }
 }
 

@@ -51,6 +51,11 @@ pub enum Fact {
         owner: SenderId,
         trusted_from: SenderId,
     },
+    /// From rules 6 on: older rules kept the payment whose reference has this `look` under the hash of its `exact` text.
+    Alias {
+        look: Digest,
+        exact: Digest,
+    },
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -74,6 +79,7 @@ pub enum Subject {
     Logout(u32),
     Purpose(Digest),
     Recovery(SenderId),
+    Alias(Digest),
 }
 
 impl Keyed for Fact {
@@ -92,6 +98,7 @@ impl Keyed for Fact {
             Self::Logout(logout) => Subject::Logout(logout.number),
             Self::Purpose { reference, .. } => Subject::Purpose(reference),
             Self::Recovery { owner, .. } => Subject::Recovery(owner),
+            Self::Alias { look, .. } => Subject::Alias(look),
         }
     }
 }
@@ -147,7 +154,8 @@ impl Registry {
             | Fact::Disconnects(..)
             | Fact::OldKeysUntil(_)
             | Fact::Purpose { .. }
-            | Fact::Recovery { .. } => {}
+            | Fact::Recovery { .. }
+            | Fact::Alias { .. } => {}
         }
         self.table.take(fact.id());
         self.table.insert(fact);

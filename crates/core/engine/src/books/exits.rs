@@ -1,13 +1,14 @@
 //! *Exits*: reduce-only stops that have fired and now rest. The sweeps that spare a stop while it waits spare these too.
 
-use tidewater_types::Key;
-use tidewater_types::block::Removal;
+use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::fixes::Fix;
+use tidewater_types::{Key, Rejection};
 
 use super::order::{Resting, order_id};
 use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::Access;
+use crate::limits::in_range;
 use crate::store::Slot;
 
 impl Books {
@@ -53,6 +54,19 @@ impl Trading<'_> {
         {
             self.favour_exit(self.books.orders.find(order_id(sender, key)).expect("an exit rests"));
         }
+    }
+
+    /// For a stop that came to rest under rules 4, which took it for a plain order.
+    pub fn recall_exit(&mut self, OrderRef { sender, key }: OrderRef) -> Result<(), Rejection> {
+        let id = order_id(sender, key);
+        self.fire_overdue_of(id);
+        let slot = self.books.orders.find(id).filter(|&slot| !self.books.is_dead(&self.books.orders[slot]));
+        let slot = slot.ok_or(Rejection::OrderGone)?;
+        let order = self.books.orders[slot];
+        in_range(order.reduce_only)?;
+        self.books.mark_exit(&order);
+        self.favour_exit(slot);
+        Ok(())
     }
 
     pub(super) fn favour_exit(&mut self, slot: Slot) {

@@ -39,6 +39,8 @@ pub(super) fn phase(admin: &Admin) -> Option<Phase> {
         | Admin::SetOperatorKey(_)
         | Admin::RemoveOperatorKey(_)
         | Admin::DropProposal(_)
+        | Admin::RecallPayment(_)
+        | Admin::RecallStop(_)
         | Admin::Disconnect { .. } => None,
     }
 }
@@ -111,6 +113,8 @@ impl Engine {
                     .then_some(())
                     .ok_or(Rejection::UnknownProposal)?;
             }
+            Admin::RecallPayment(Delimited(ref reference)) => self.access.recall_payment(reference)?,
+            Admin::RecallStop(Delimited(order)) => self.trading().recall_exit(order)?,
             Admin::Disconnect { holder } => {
                 self.check_customer(holder)?;
                 self.access.disconnect(holder);

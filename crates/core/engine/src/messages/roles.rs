@@ -35,7 +35,9 @@ fn roles_for(operation: &Operation) -> Option<&'static [Role]> {
         O::Control(C::SetClock) | O::Admin(A::ReplaceKey { .. } | A::AddOracle(_) | A::RemoveOracle(_)) => {
             return None;
         }
-        O::Admin(A::SetOperatorKey(_) | A::RemoveOperatorKey(_)) => return None,
+        O::Admin(A::SetOperatorKey(_) | A::RemoveOperatorKey(_) | A::RecallPayment(_) | A::RecallStop(_)) => {
+            return None;
+        }
     })
 }
 

@@ -198,18 +198,24 @@ fn the_reader_and_named_keys_get_the_operators_answer_about_working_orders() {
     assert_eq!([ask(ann), ask(SenderId::READER)], [ask(ROOT), ask(ROOT)]);
 }
 
-/// Rules 4 kept only a hash of the reference. It is paid once more, and no more.
+/// Rules 4 kept only a hash of the reference.
 #[test]
-#[should_panic(expected = "known issue: it is paid again")]
-fn known_issue_a_payment_of_rules_4_with_an_unseen_character_inside_is_known_by_its_clean_text() {
-    let mut venue = Venue::beside_rules_4();
+fn a_payment_of_rules_4_with_an_unseen_character_inside_is_known_by_its_clean_text() {
+    let (mut venue, odd) = (Venue::beside_rules_4(), "wire\u{200b}42");
     venue.open(0);
-    assert!(run(&mut venue, ROOT, credit(100, "wire\u{200b}42")).is_ok());
+    assert!(run(&mut venue, ROOT, credit(100, odd)).is_ok());
     venue.leave_rules_4();
-    let [exact, clean, again] =
-        ["wire\u{200b}42", "wire42", "wire42"].map(|text| run(&mut venue, ROOT, credit(100, text)).err());
-    assert_eq!([exact, again], [Some(ReferenceUsed); 2]);
-    assert_eq!(clean, Some(ReferenceUsed), "known issue: it is paid again");
+    let recall = |text: &str| Operation::Admin(Admin::RecallPayment(Delimited(text.into())));
+    assert_eq!(run(&mut venue, ROOT, recall("wire42")), Err(UnknownReference));
+    assert!(run(&mut venue, ROOT, recall(odd)).and(run(&mut venue, ROOT, recall(odd))).is_ok());
+    for text in [odd, "wire42", " wi\u{ad}re42"] {
+        assert_eq!(run(&mut venue, ROOT, credit(100, text)), Err(ReferenceUsed));
+    }
+    let reverse = |text: &str| Operation::Admin(Admin::Reverse { reference: text.into() });
+    assert_eq!(
+        ["wire42", odd].map(|it| run(&mut venue, ROOT, reverse(it)).err()),
+        [None, Some(ReferenceUsed)]
+    );
 }
 
 #[test]

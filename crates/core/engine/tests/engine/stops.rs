@@ -388,8 +388,9 @@ fn fired_before_an_upgrade(stop: &str) -> Script {
     let mut script = Script::after("");
     script.venue = Venue::beside_rules_4();
     script.play("open ann 1000; open bob 9000; bob sell 10 at 100; ann buy 10 at 100; seal");
-    script
-        .play(&format!("ann sell 10 {stop} reduce-only stop 99; seal; mark 98.9; mark 99.1; wait 2s; seal"));
+    script.play(&format!(
+        "s: ann sell 10 {stop} reduce-only stop 99; seal; mark 98.9; mark 99.1; wait 2s; seal"
+    ));
     script.venue.leave_rules_4();
     script
 }
@@ -425,9 +426,13 @@ fn rules_4_keep_nothing_that_tells_a_stop_at_rest_from_a_plain_order() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the switch removes it")]
-fn known_issue_a_stop_that_came_to_rest_under_rules_4_outlives_a_switch() {
+fn a_stop_that_came_to_rest_under_rules_4_outlives_a_switch() {
     let mut script = fired_before_an_upgrade("at 98.5");
-    script.play("ann dead-man 1s; seal; wait 2s; seal");
-    assert_eq!(script.venue.engine.resting_orders(), 1, "known issue: the switch removes it");
+    let order = block::OrderRef { sender: script.trader("ann").0, key: script.key("s") };
+    let recall =
+        Action::Operate(action::Operation::Admin(admin::Admin::RecallStop(later::Delimited(order))).into());
+    assert_eq!(script.venue.run(SenderId::OPERATOR, recall.clone()), Effect::Done);
+    script.play("ann dead-man 1s; seal; wait 2s; seal; bob buy 10 at 98.5; seal");
+    script.assert_lots("ann", 0);
+    assert_eq!(script.venue.run(SenderId::OPERATOR, recall), Effect::Rejected(Rejection::OrderGone));
 }
