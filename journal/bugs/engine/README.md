@@ -41,3 +41,6 @@
 | A stop that fired behind other reduce-only orders was dropped | [covered-stop-was-dropped](covered-stop-was-dropped.md) |
 | A grant outlived a supervisor's revocation that had the same key | [grant-tied-with-a-revocation](grant-tied-with-a-revocation.md) |
 | Two charges for stops were missing from the table of costs | [cost-table-lacked-stops](cost-table-lacked-stops.md) |
+| A plain reduce-only order evicted a stop that had fired | [plain-order-evicted-a-fired-stop](plain-order-evicted-a-fired-stop.md) |
+| A holder with no share left could not close in an unsettled market | [close-was-barred-for-its-share](close-was-barred-for-its-share.md) |
+| A living client kept a dead one's orders on the book | [clients-shared-a-switch](clients-shared-a-switch.md) |

@@ -82,3 +82,5 @@
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |
 | A loser's liquidation removed a winner's stop | [liquidation-removed-a-winners-stop](liquidation-removed-a-winners-stop.md) |
 | One wrong price after a fall closed winners past a bid | [rebound-skipped-the-book](rebound-skipped-the-book.md) |
+| A new market traded at the typed price before any oracle had priced it | [new-market-traded-with-no-oracle](new-market-traded-with-no-oracle.md) |
+| A payment of rules 4 was paid again, and a stop of rules 4 went with a switch | [rules-4-left-payments-and-stops-unnoted](rules-4-left-payments-and-stops-unnoted.md) |
