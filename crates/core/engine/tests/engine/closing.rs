@@ -2,13 +2,16 @@
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;
+use tidewater_types::batch::Routed;
 use tidewater_types::seal::Rules;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
 use crate::desk::{A, B, Trader};
+use crate::generate::add_attempts;
 use crate::script::Script;
-use crate::venue::{DOLLAR, Venue, order, post_only, restored};
+use crate::venue::{DOLLAR, Venue, open_orders, order, post_only, restored};
 
 const LONG: &str = "open ann 1000; open bob 9000; bob sell 10 at 100; ann buy 10 at 100; seal";
 const STOP: &str = "s: ann sell 10 at 98.95 reduce-only stop 99; seal; mark 98.9";
@@ -41,7 +44,11 @@ fn a_nearer_plain_order_does_not_evict_a_stop_that_has_fired() {
 #[test]
 fn a_stop_that_fires_takes_the_place_of_a_nearer_plain_order() {
     let script = Script::after(&format!("{LONG}; p: ann sell 6 at 98.92 reduce-only post-only; {STOP}"));
-    script.assert_printed("p: 6 removed, ReduceOnly");
+    let resting = open_orders(&script.venue, script.trader("ann").1);
+    assert_eq!(
+        Vec::from_iter(resting.iter().map(|it| (it.order.key, it.remaining))),
+        [(script.key("s"), Size(10))]
+    );
     assert_stop_closes_after_a_switch(script);
 }
 
@@ -98,7 +105,12 @@ fn a_holder_with_no_share_left_closes_as_far_as_any_other() {
     });
     for _ in 0..3 {
         venue.wait(1);
-        (0..2_000).for_each(|_| _ = venue.send(loser.0, flood.clone()));
+        let now = Stamp::at(venue.now);
+        let mut batch = Vec::from_iter(
+            (0..2_000).map(|_| Routed::new(GatewayId(0), now, venue.entry(loser.0, flood.clone()))),
+        );
+        add_attempts(&mut batch);
+        venue.engine.apply(&batch, &mut |_, _| {});
     }
     let effect = venue.run(loser.0, Action::Place(close(loser, 8)));
     assert_eq!(effect, Effect::Placed { market: A, filled: Size(8), resting: Size(0) });

@@ -1,5 +1,6 @@
 //! The ways in which a trader once could take others' money, and the rules for prices, funding and the fund.
 
+mod cases;
 mod deficits;
 mod doubt;
 mod extremes;

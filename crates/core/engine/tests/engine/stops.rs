@@ -222,6 +222,7 @@ fn a_pair_that_closes_the_position_leaves_the_stop_to_the_rest_of_its_entry() {
 fn a_stop_that_one_of_another_market_has_named_is_rejected() {
     let (mut venue, ann, _) = long();
     venue.list("M1");
+    venue.seal();
     let paired = |mut stop: Stop, key| {
         stop.trigger.pair = Some(key);
         Action::from(stop)
@@ -398,7 +399,7 @@ fn fired_before_an_upgrade(stop: &str) -> Script {
 #[test]
 fn a_market_stop_that_fired_under_rules_4_is_finished_under_rules_5() {
     let mut script = fired_before_an_upgrade("within 5%");
-    script.play("bob buy 10 at 99.05 post-only; seal");
+    script.play("wait 2s; bob buy 10 at 99.05 post-only; seal");
     script.assert_lots("ann", 0);
 }
 

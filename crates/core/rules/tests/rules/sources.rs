@@ -31,8 +31,15 @@ fn no_frozen_source_has_changed() {
         hasher.finalize().to_hex()[..16].to_owned()
     };
     assert_eq!(
-        ["v1", "v3", "v3-types"].map(digest),
-        ["10b1f05731d210a9", "3fc2f9babef4b81e", "85b078903683562e"],
+        ["v1", "v3", "v3-types", "v5", "v5-shares", "v5-types"].map(digest),
+        [
+            "10b1f05731d210a9",
+            "3fc2f9babef4b81e",
+            "85b078903683562e",
+            "de3b815b4fbf9dfe",
+            "cc9f4b5f74591ac3",
+            "3cc7c951f4b4f3d4"
+        ],
         "undo the edit: new behaviour belongs in the live engine, and a conversion in `tidewater-rules`"
     );
 }
@@ -40,7 +47,7 @@ fn no_frozen_source_has_changed() {
 /// Otherwise an edit elsewhere could change its blocks.
 #[test]
 fn a_frozen_crate_depends_on_no_live_one() {
-    for name in ["v1", "v3", "v3-types"] {
+    for name in ["v1", "v3", "v3-types", "v5", "v5-shares", "v5-small", "v5-types"] {
         let manifest =
             fs::read_to_string(format!("{}/../../rules/{name}/Cargo.toml", env!("CARGO_MANIFEST_DIR")))
                 .unwrap();

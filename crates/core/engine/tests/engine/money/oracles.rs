@@ -113,7 +113,7 @@ fn only_the_operator_chooses_the_oracles_and_nine_at_most() {
     (3..9).for_each(|_| _ = venue.add_oracle());
     let tenth = Admin::AddOracle(later::Delimited(public_key(99)));
     assert_eq!(administer(&mut venue, tenth), Effect::Rejected(Rejection::OutOfRange));
-    assert_eq!((faults(&venue).len(), venue.engine.identify(&public_key(99))), (9, None));
+    assert_eq!((venue.engine.oracles().len(), venue.engine.identify(&public_key(99))), (9, None));
 }
 
 #[test]

@@ -12,6 +12,7 @@ fn a_liquidation_leaves_the_exit_of_an_entry_that_it_leaves() {
     let (ann, bob) = (script.trader("ann"), script.trader("bob"));
     let ten = |account, side, cents| Order { market: B, ..order(account, side, 10, cents) };
     script.venue.list("B");
+    script.venue.seal();
     let entry = Stop::new(ten(ann.1, Side::Buy, 10_100), Trigger::stop(Price(10_100)));
     let trigger =
         Trigger { entry: Some(script.venue.send(ann.0, entry.into())), ..Trigger::stop(Price(10_000)) };
