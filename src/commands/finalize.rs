@@ -31,14 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             "There is nothing to finalize: rules {rules} are in effect, and no node has later ones."
         ))?,
         Finalized::Now(rules) => {
-            print(format_args!("The upgrade is final, and rules {rules} are in effect."))?;
-            // The operator's key may be kept elsewhere, and most venues have nothing to recall.
-            if let Err(error) = super::trade::recall(args.dir) {
-                print(format_args!(
-                    "If this venue has ever run release 0.4.0 or older, now run `tidewater operator recall`. It could not be \
-                     run from here: {error:#}"
-                ))?;
-            }
+            print(format_args!("The upgrade is final, and rules {rules} are in effect."))?
         }
         Finalized::Refused(causes) => {
             print("The upgrade is NOT finalized, and nothing has changed.")?;
@@ -50,6 +43,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Err(cause) = super::epochs::name_the_trading_history(&cluster) {
         remark(format_args!(
             "The cluster file may not name the venue's epoch: {cause:#}. Run `tidewater keep-epoch`."
+        ));
+    }
+    // The operator's key may be kept elsewhere, and most venues have nothing to recall.
+    if let Err(cause) = super::trade::recall(args.dir) {
+        remark(format_args!(
+            "If this venue has ever run release 0.4.0 or older, now run `tidewater operator recall`. It could not be run \
+             from here: {cause:#}"
         ));
     }
     Ok(ExitCode::SUCCESS)
