@@ -40,9 +40,6 @@ impl Account {
 
     async fn read_marks(&self, height: Height, fills: BTreeSet<Cursor>) -> Result<ByFill> {
         let query = Query::Past(PastQuery::Marks { account: self.id(), height });
-        if self.service.bridge.rules() < query.rules() {
-            return Ok(ByFill::new());
-        }
         let by_place = match self.link.channel.query_patiently(query).await {
             Err(failure) if failure.status == StatusCode::GONE => BTreeMap::new(),
             answer => unpack!(answer?, Answer::Past(PastAnswer::Marks(it)) => BTreeMap::from_iter(it)),

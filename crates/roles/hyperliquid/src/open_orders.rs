@@ -59,20 +59,11 @@ impl Account {
     }
 
     async fn resting_after(&self, after: Option<OrderRef>) -> Result<Working> {
-        let (account, full) = (self.id(), Query::FullWorkingOrders { account: self.id(), after });
-        let query = if self.service.bridge.rules() >= full.rules() {
-            full
-        } else {
-            Query::WorkingOrders { account, after }
-        };
-        let (height, orders, more, queued, fired) = match self.link.channel.query_patiently(query).await? {
-            Answer::WorkingOrders { height, orders, more, queued } => {
-                (height, orders, more, queued, Vec::new())
-            }
-            Answer::FullWorkingOrders { height, orders, more, queued, fired } => {
-                (height, orders, more, queued, fired)
-            }
-            _ => return Err(Failure::unavailable()),
+        let query = Query::FullWorkingOrders { account: self.id(), after };
+        let Answer::FullWorkingOrders { height, orders, more, queued, fired } =
+            self.link.channel.query_patiently(query).await?
+        else {
+            return Err(Failure::unavailable());
         };
         let fired = BTreeMap::from_iter(fired);
         let show = |order: LabelledOrder| {

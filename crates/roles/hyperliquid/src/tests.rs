@@ -93,7 +93,7 @@ fn with_outage_after(
     tokio::spawn(async move {
         loop {
             woken.notified().await;
-            port.set_rules(crate::lock(&rules).unwrap_or(Rules::V4));
+            port.set_rules(crate::lock(&rules).unwrap_or_default());
             port.take(usize::MAX, |connection, event| {
                 let (time, height) = (time.load(Relaxed), Height(1));
                 let said = match event {
@@ -419,7 +419,7 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
                 PastFill { market, side, price, size, is_maker: true, kind, order, fee, realised: None };
             Answer::Past(PastAnswer::Fills(page(Some(fill), false)))
         }
-        Query::WorkingOrders { .. } | Query::Past(PastQuery::LabelledFills { .. }) => {
+        Query::FullWorkingOrders { .. } | Query::Past(PastQuery::LabelledFills { .. }) => {
             without_past(None, false, query)
         }
         Query::Header { .. } => {
@@ -446,7 +446,7 @@ fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answe
         Query::Past(PastQuery::LabelledFills { .. }) => {
             Answer::Past(PastAnswer::LabelledFills(page(None, false)))
         }
-        Query::LabelledOrders { .. } | Query::WorkingOrders { .. } => {
+        Query::LabelledOrders { .. } | Query::FullWorkingOrders { .. } => {
             let open = open.map(|order| OpenOrder { order, market, side, price, remaining, reduce_only });
             let orders =
                 Vec::from_iter(open.map(|open| LabelledOrder { open, label: None, filled: Size(0) }));
@@ -454,7 +454,13 @@ fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answe
                 Query::LabelledOrders { .. } => {
                     Answer::LabelledOrders { height: Height(1), orders, more: false }
                 }
-                _ => Answer::WorkingOrders { height: Height(1), orders, more: false, queued: Vec::new() },
+                _ => Answer::FullWorkingOrders {
+                    height: Height(1),
+                    orders,
+                    more: false,
+                    queued: Vec::new(),
+                    fired: Vec::new(),
+                },
             }
         }
         Query::Fate { .. } => Answer::Fate(tidewater_types::Fate::TooOld),

@@ -158,10 +158,10 @@ impl<'a> Trader<'a> {
         })
     }
 
-    /// The item's message, and then every other that a copy of it may have had, in this release or the last. A copy that
+    /// The item's message, and then every other that a copy of it may have had, in this release or an earlier one. A copy that
     /// found any further one under its key would take that for another request's, and run again.
     fn forms(&self, asked: &actions::Order, ties: Ties) -> Result<Vec<Action>> {
-        let ways = self.ways(ties).into_iter().take(if asked.is_trigger() { usize::MAX } else { 1 });
+        let ways = Self::ways(ties).into_iter().take(if asked.is_trigger() { usize::MAX } else { 1 });
         let each = ways.map(|(ties, release)| self.action(asked, ties, release));
         let mut forms = each.collect::<Result<Vec<_>>>()?;
         forms.dedup();

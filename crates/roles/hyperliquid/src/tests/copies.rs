@@ -78,10 +78,6 @@ impl Rig {
         Self { account: account(bridge).await, venue, rules }
     }
 
-    async fn set_finalized(&self, is_finalized: bool) {
-        self.set_rules(if is_finalized { Rules::V5 } else { Rules::V4 }).await;
-    }
-
     async fn set_rules(&self, rules: Rules) {
         *lock(&self.rules) = Some(rules);
         self.account.link.channel.read_clock().await.unwrap();
@@ -144,7 +140,7 @@ async fn an_exit_is_not_placed_while_its_pair_is_only_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_exit_that_the_last_release_placed_alone_is_not_placed_again() {
+async fn an_exit_that_0_4_0_placed_alone_is_not_placed_again() {
     let rig = Rig::new(|_, _| None).await;
     rig.place(Grouping::PositionTpsl, None).await;
     let key = signed(&rig.account.link.channel, None).keys.of_order(1, 0);
@@ -209,7 +205,6 @@ async fn the_cancel_of_a_modify_is_called_in_doubt_only_once_it_can_no_longer_ru
 async fn a_market_stop_trades_no_further_than_its_price() {
     for (price, bps) in [("49650", 50), ("49401", 100), ("49899", 0), ("49900", 1_000)] {
         let rig = Rig::new(|_, _| None).await;
-        rig.set_finalized(true).await;
         assert_eq!(rig.sell_down_to(price).await, [bps]);
     }
 }
@@ -235,17 +230,6 @@ async fn a_market_stop_within_a_basis_point_of_its_trigger_is_rejected_from_rule
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_market_stop_is_placed_once_by_gateways_on_both_sides_of_an_upgrade() {
-    for (are_finalized, bps) in [([false, true], 51), ([true, false], 50)] {
-        let rig = Rig::new(|_, _| None).await;
-        for is_finalized in are_finalized {
-            rig.set_finalized(is_finalized).await;
-            assert_eq!(rig.sell_down_to("49650").await, [bps]);
-        }
-    }
-}
-
 fn exits_of_one_cloid() -> [actions::Order; 2] {
     [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
         let kind = json!({ "trigger": { "isMarket": true, "triggerPx": price, "tpsl": tpsl } });
@@ -254,44 +238,25 @@ fn exits_of_one_cloid() -> [actions::Order; 2] {
     })
 }
 
-/// A gateway of release 0.4.0 would place a resend again. So both have the cloid, and the engine rejects the second.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: both have it")]
-async fn known_issue_before_finalize_only_one_exit_of_a_pair_keeps_a_shared_cloid() {
+async fn a_shared_cloid_is_left_out_of_every_copy_and_the_reply_says_so() {
     let (rig, exits) = (Rig::new(|_, _| None).await, exits_of_one_cloid());
     let signed = signed(&rig.account.link.channel, None);
-    let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
-    trader.place_all(&exits, Grouping::PositionTpsl).await;
-    let have_it =
-        Vec::from_iter(lock(&rig.venue).ran.values().map(|it| it.stop().unwrap().label == Some(cloid(1).0)));
-    assert!(have_it.len() == 2 && have_it[0]);
-    assert!(!have_it[1], "known issue: both have it");
+    for _ in 0..2 {
+        let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
+        let said = trader.place_all(&exits, Grouping::PositionTpsl).await;
+        assert!(
+            said.iter().map(|it| matches!(it, Ok(Status::Resting { cloid: Some(_), .. }))).eq([true, false])
+        );
+        let has_it = |it: &Action| it.stop().unwrap().label == Some(cloid(1).0);
+        assert!(lock(&rig.venue).ran.values().map(has_it).eq([true, false]));
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_says_so() {
-    let exits = exits_of_one_cloid();
-    for (are_finalized, have_cloids) in [([false, true], [true, true]), ([true, false], [true, false])] {
-        let rig = Rig::new(|_, _| None).await;
-        let signed = signed(&rig.account.link.channel, None);
-        for is_finalized in are_finalized {
-            rig.set_finalized(is_finalized).await;
-            let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
-            let said = trader.place_all(&exits, Grouping::PositionTpsl).await;
-            assert!(
-                said.iter()
-                    .map(|it| matches!(it, Ok(Status::Resting { cloid: Some(_), .. })))
-                    .eq(have_cloids)
-            );
-            assert!(
-                lock(&rig.venue)
-                    .ran
-                    .values()
-                    .map(|it| it.stop().unwrap().label == Some(cloid(1).0))
-                    .eq(have_cloids)
-            );
-        }
-    }
+async fn a_market_stops_slippage_is_rounded_down_and_a_copy_places_no_second() {
+    let rig = Rig::new(|_, _| None).await;
+    assert_eq!([rig.sell_down_to("49650").await, rig.sell_down_to("49650").await], [[50]; 2]);
 }
 
 #[tokio::test(start_paused = true)]

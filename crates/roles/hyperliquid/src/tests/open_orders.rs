@@ -22,9 +22,15 @@ async fn while_modified(is_queued: bool) -> (Value, usize) {
     let [old, new] = [0, 1].map(|item| OrderRef { sender: LINK, key: keys.of_order(item, 0) });
     let is_known = std::cell::Cell::new(false);
     let account = account(answering(Arc::new(START.into()), move |query| match query {
-        Query::WorkingOrders { .. } => {
+        Query::FullWorkingOrders { .. } => {
             let queued = Vec::from_iter(is_queued.then(|| resting(5, Some(cloid(1).0))));
-            Answer::WorkingOrders { height: Height(1), orders: vec![], more: false, queued }
+            Answer::FullWorkingOrders {
+                height: Height(1),
+                orders: vec![],
+                more: false,
+                queued,
+                fired: Vec::new(),
+            }
         }
         Query::Fate { .. } => {
             is_known.set(true);
@@ -58,9 +64,15 @@ async fn history(queued: u8, is_sealed: bool) -> Vec<(u8, String)> {
     let account = account(answering(Arc::new(START.into()), move |query| {
         let is_sealed = is_sealed || began.elapsed() >= Duration::from_secs(1);
         match query {
-            Query::WorkingOrders { .. } => {
+            Query::FullWorkingOrders { .. } => {
                 let (orders, queued) = (vec![resting(1, None)], vec![resting(queued, None)]);
-                Answer::WorkingOrders { height: Height(1), orders, more: false, queued }
+                Answer::FullWorkingOrders {
+                    height: Height(1),
+                    orders,
+                    more: false,
+                    queued,
+                    fired: Vec::new(),
+                }
             }
             Query::Header { .. } => Answer::Header(BlockHeader {
                 height: Height(1 + u64::from(is_sealed)),
@@ -106,9 +118,15 @@ async fn an_order_that_is_modified_again_is_open_once_in_the_history() {
 #[tokio::test(start_paused = true)]
 async fn orders_that_fill_more_than_a_page_are_found_and_not_listed() {
     let account = account(answering(Arc::new(START.into()), move |query| match query {
-        Query::WorkingOrders { after, .. } => {
+        Query::FullWorkingOrders { after, .. } => {
             let orders = vec![after.map_or(resting(1, None), |_| resting(2, Some(cloid(1).0)))];
-            Answer::WorkingOrders { height: Height(1), orders, more: after.is_none(), queued: Vec::new() }
+            Answer::FullWorkingOrders {
+                height: Height(1),
+                orders,
+                more: after.is_none(),
+                queued: Vec::new(),
+                fired: Vec::new(),
+            }
         }
         query => without_past(None, false, query),
     }))

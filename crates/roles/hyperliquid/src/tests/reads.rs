@@ -76,9 +76,9 @@ async fn a_liquidation_shows_the_mark_of_its_block_or_0_and_never_its_own_price(
     let (price, kind, fee) = (Price(990), FillKind::Liquidation, Money(0));
     let fill =
         PastFill { market, side, price, size, is_maker: false, kind, order: None, fee, realised: None };
-    for (is_finalized, shown) in [(true, "995.0"), (false, "0.0")] {
-        // It is asked at most once, and only if every node knows the query.
-        let mut marks = is_finalized.then_some(PastAnswer::Marks(vec![(0, Price(995))]));
+    for (kept, shown) in [(vec![(0, Price(995))], "995.0"), (Vec::new(), "0.0")] {
+        // It is asked at most once.
+        let mut marks = Some(PastAnswer::Marks(kept));
         let mut reply = move |request| {
             let Request::Query { id, query, .. } = request else { unreachable!() };
             let answer = match query {
@@ -89,13 +89,7 @@ async fn a_liquidation_shows_the_mark_of_its_block_or_0_and_never_its_own_price(
             Reply::Answer { id, answer }
         };
         let reply = move |request| Some(plainly(request, &mut reply));
-        let account = account(scripted(
-            Arc::new(START.into()),
-            Arc::default(),
-            Arc::new(is_finalized.then_some(Rules::V5).into()),
-            reply,
-        ))
-        .await;
+        let account = account(scripted(Arc::new(START.into()), Arc::default(), Arc::default(), reply)).await;
         for _ in 0..2 {
             let fills = account.show_fills_from(page(Some((fill, None)), false).rows, None).await.unwrap();
             assert_eq!(fills[0]["liquidation"]["markPx"], shown);
@@ -130,9 +124,13 @@ async fn busy(quote: OrderRef, changed: Page<OrderRef>) -> Account {
             }))
         }
         Query::Past(PastQuery::OrderChanges { .. }) => Answer::Past(PastAnswer::OrderNames(changed.clone())),
-        Query::WorkingOrders { .. } => {
-            Answer::WorkingOrders { height: Height(3_000), orders: vec![], more: false, queued: vec![] }
-        }
+        Query::FullWorkingOrders { .. } => Answer::FullWorkingOrders {
+            height: Height(3_000),
+            orders: vec![],
+            more: false,
+            queued: vec![],
+            fired: Vec::new(),
+        },
         query => without_past(None, false, query),
     }))
     .await

@@ -48,7 +48,7 @@ async fn a_cloid_is_shown_only_by_a_block_from_after_the_question() {
                 }
                 query => without_past((was_open && is_behind).then_some(name), false, query),
             };
-            if let Answer::WorkingOrders { orders, .. } = &mut answer {
+            if let Answer::FullWorkingOrders { orders, .. } = &mut answer {
                 orders.iter_mut().for_each(|it| it.label = Some(cloid(1).0));
             }
             answer

@@ -1,6 +1,5 @@
 //! Trigger orders.
 
-use tidewater_types::seal::Rules;
 use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::{Key, Order, Price, Side, TimeInForce};
 
@@ -34,7 +33,7 @@ impl Ties {
 pub enum Release {
     This,
     /// Release 0.4.0 rounded slippage up, and left no shared cloid out.
-    Last,
+    Old,
 }
 
 /// Clients give a market order's worst price. Some just repeat the trigger, and so get the most.
@@ -43,21 +42,16 @@ fn slippage_bps(side: Side, trigger: Price, limit: Price, release: Release) -> P
     let bps = match release {
         _ if ticks == 0 => MOST_SLIPPAGE_BPS,
         Release::This => ticks * 10_000 / u64::from(trigger.0.max(1)),
-        Release::Last => (ticks * 10_000).div_ceil(trigger.0.max(1).into()),
+        Release::Old => (ticks * 10_000).div_ceil(trigger.0.max(1).into()),
     };
     Price(bps.min(MOST_SLIPPAGE_BPS) as u32)
 }
 
 impl Trader<'_> {
-    /// The way to make an item's message, and then the others in which a copy may have been made. Release 0.4.0 knows only
-    /// its own, so that is used while one of its gateways may get a copy. It placed an exit alone if its pair was refused.
-    pub(super) fn ways(&self, ties: Ties) -> [(Ties, Release); 3] {
-        let mut ways =
-            [(ties, Release::This), (ties, Release::Last), (Ties { pair: None, ..ties }, Release::Last)];
-        if self.account.service.bridge.rules() < Rules::V5 {
-            ways.swap(0, 1);
-        }
-        ways
+    /// The way to make an item's message, and then those in which release 0.4.0 may have made a copy. An upgrade with a stop can
+    /// be over before that copy's nonce expires. That release placed an exit alone if its pair was refused.
+    pub(super) fn ways(ties: Ties) -> [(Ties, Release); 3] {
+        [(ties, Release::This), (ties, Release::Old), (Ties { pair: None, ..ties }, Release::Old)]
     }
 
     /// Whether it is a market order whose price is beyond its trigger by less than the engine's unit, a basis point. It would
