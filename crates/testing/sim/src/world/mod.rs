@@ -3,6 +3,7 @@
 mod duplicates;
 mod effort;
 mod epochs;
+mod last_release;
 mod links;
 mod relays;
 mod releases;
@@ -195,7 +196,10 @@ impl<'a> World<'a> {
         let node = &mut self.nodes[index];
         release::play(node.release());
         match event {
-            Event::Packet { from, session, packet } => self.receive(from, index, session, packet),
+            Event::Packet { from, session, packet } => {
+                self.check_is_readable(from, index, session, &packet)?;
+                self.receive(from, index, session, packet);
+            }
             Event::Wire(flow, step) => self.move_packets(flow, step),
             Event::Connect { peer } => self.connect(index, peer),
             Event::Call(connection, call) => self.call(index, connection, call),

@@ -6,8 +6,9 @@ use tidewater_types::release;
 use tidewater_types::seal::Rules;
 use tidewater_types::{NodeId, REPLICAS};
 
-use super::World;
+use super::{Failure, World, last_release};
 use crate::MS;
+use crate::network::{Packet, Session};
 use crate::node::{Index, Program};
 
 impl World<'_> {
@@ -36,6 +37,31 @@ impl World<'_> {
             self.replace_old_release(old);
         }
         false
+    }
+
+    /// The last release would close a link that brought it anything new. Once the upgrade is final, it is shut out anyway.
+    pub(super) fn check_is_readable(
+        &mut self,
+        from: Index,
+        to: Index,
+        session: Session,
+        packet: &Packet,
+    ) -> Result<(), Failure> {
+        match packet {
+            Packet::Message(message)
+                if !self.nodes[to].runs_next
+                    && self.network.path(to, from).session == Some(session)
+                    && !self.is_finalized
+                    && !last_release::can_read(message) =>
+            {
+                let (from, to) = (self.nodes[from].id, self.nodes[to].id);
+                Err(format!(
+                    "{to} runs the last release, and cannot read what {from} sent: {:.300}",
+                    format!("{message:?}")
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether the node was right to stop with these words, as an old release. The operator then does as it says.
