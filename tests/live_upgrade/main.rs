@@ -2,10 +2,13 @@
 //! Every node is stopped by SIGKILL.
 
 mod epochs;
+#[path = "../last_release/mod.rs"]
+mod last_release;
 #[path = "../room/mod.rs"]
 mod room;
 mod traders;
 mod venue;
+mod visitor;
 #[path = "../weed/mod.rs"]
 mod weed;
 
@@ -27,15 +30,51 @@ fn of_replicas(numbers: &[u8]) -> impl Fn(NodeId) -> bool {
     |node| node.replica().is_some_and(|replica| numbers.contains(&replica.0))
 }
 
+/// Commands that work with either release's binary, at either release's gateway.
+const COMMANDS: &str = "\
+    place buy 0.001 BTC-PERP 49000 --as typist --account 4, quote BTC-PERP --bids 0.001@49100 --as typist --account 4, \
+    dead-man 600 --as typist, orders --as typist --account 4, stops --as typist --account 4, cancel-all --as typist, \
+    dead-man --off --as typist, withdraw 1 --as typist --account 4, account --as taker --account 1, \
+    margin --as taker --account 1, history fills --as taker --account 1, history orders --as typist --account 4, \
+    usage --as typist, share --as typist, policy --as typist, markets --as typist, book BTC-PERP --as typist, \
+    tickers --as typist, trades BTC-PERP --as typist, candles BTC-PERP --as typist, block --as typist, operator log";
+
+fn use_the_command_line(venue: &Venue) {
+    for (release, gateway) in [(Last, 0), (Last, 1), (This, 0), (This, 1)] {
+        for command in COMMANDS.split(", ") {
+            // The last release refuses orders while the machine stalls.
+            eventually(|| venue.run(release, &format!("{command} --gateway {gateway}")));
+        }
+    }
+    [Last, This].into_iter().for_each(|release| _ = eventually(|| venue.run(release, "status")));
+}
+
+/// The replicas go first, so the other nodes meet the later release on the way forward, and the earlier one on the way back.
 fn roll(venue: &mut Venue, traders: &Traders, release: Release) {
+    let others = Vec::from_iter(venue.cluster.processes().filter(|node| node.replica().is_none()));
+    for step in 0..7 + others.len() {
+        match step.checked_sub(7) {
+            None => venue.install(release, of_replicas(&[step as u8])),
+            Some(place) => venue.install(release, |node| node == others[place]),
+        }
+        traders.await_trades();
+        if [3, 7].contains(&step) {
+            use_the_command_line(venue);
+        }
+    }
+    venue.assert_every_message_was_read();
+}
+
+/// Takes some replicas' primaries back to the last release, and the other replicas' workers.
+fn split_the_replicas(venue: &mut Venue, traders: &Traders) {
     for replica in 0..7 {
-        venue.install(release, of_replicas(&[replica]));
+        let is_primary = replica % 2 == 0;
+        venue.install(Last, |node| {
+            of_replicas(&[replica])(node) && matches!(node, NodeId::Primary(_)) == is_primary
+        });
         traders.await_trades();
     }
-    for other in Vec::from_iter(venue.cluster.processes().filter(|node| node.replica().is_none())) {
-        venue.install(release, |node| node == other);
-        traders.await_trades();
-    }
+    use_the_command_line(venue);
 }
 
 fn replace_disk(venue: &mut Venue, release: Release, number: u8) {
@@ -67,9 +106,14 @@ fn a_trading_venue_goes_forward_and_back_and_is_finalized_through_kills() {
     verify_store(venue, &traders, This);
 
     roll(venue, &traders, This);
+    assert!(!traders.has_the_new_rules());
     verify_store(venue, &traders, Last);
     // Each release catches up from what only the other has written.
     replace_disk(venue, Last, 6);
+    split_the_replicas(venue, &traders);
+    // A cold start, with every node on the release that it had.
+    venue.restart_all();
+    traders.await_trades();
     roll(venue, &traders, Last);
     replace_disk(venue, This, 5);
     assert!(venue.run(This, "finalize").is_err());
@@ -83,6 +127,8 @@ fn a_trading_venue_goes_forward_and_back_and_is_finalized_through_kills() {
     eventually(|| venue.run(This, "finalize"));
     venue.await_status(This, |status| status["upgrade"]["rules"] == 6);
     traders.await_trades();
+    assert!(traders.has_the_new_rules());
+    use_the_command_line(venue);
 
     let mark = venue.folder_of(PRIMARY).data(PRIMARY).join("needs-rules-6");
     eventually(|| fs::metadata(&mark).map_err(|error| error.to_string()));
@@ -92,6 +138,7 @@ fn a_trading_venue_goes_forward_and_back_and_is_finalized_through_kills() {
     venue.install(This, |_| true);
     verify_store(venue, &traders, This);
     assert!(traders.stop_and_check() > 100);
+    venue.assert_every_message_was_read();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use tidewater_client::{Client, Failure, Options, Sender};
+use tidewater_client::{Client, Failure, Options, Sender, SigningKey};
 use tidewater_config::keys;
 use tidewater_types::action::Operation;
 use tidewater_types::block::BlockHeader;
@@ -14,11 +14,12 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
 use crate::venue::{PATIENCE, Venue, eventually};
+use crate::visitor::{Rounds, TOPICS, follow, visit};
 
-const MARKET: MarketId = MarketId(0);
-const MARK: u32 = 50_000;
+pub const MARKET: MarketId = MarketId(0);
+pub const MARK: u32 = 50_000;
 const MAKERS: AccountId = AccountId(0);
-const TAKERS: AccountId = AccountId(1);
+pub const TAKERS: AccountId = AccountId(1);
 
 #[derive(Default)]
 struct Told {
@@ -30,22 +31,24 @@ struct Told {
 }
 
 pub struct Traders {
-    /// The owners of the three accounts.
+    /// The owners of the accounts, in order.
     senders: Vec<Sender>,
     told: Arc<Mutex<Told>>,
     trading: JoinHandle<()>,
     following: JoinHandle<()>,
+    visits: Vec<JoinHandle<()>>,
+    rounds: Rounds,
     runtime: Runtime,
 }
 
-fn order(account: AccountId, side: Side, price: u32, time_in_force: TimeInForce) -> Order {
+pub fn order(account: AccountId, side: Side, price: u32, time_in_force: TimeInForce) -> Order {
     let (price, size, self_trade) = (Price(price), Size(1), Default::default());
     Order { account, market: MARKET, side, time_in_force, reduce_only: false, self_trade, price, size }
 }
 
 /// The last release calls a stall of this machine an outage, and refuses messages meanwhile. One that was refused or
 /// expired never runs.
-async fn execute(sender: &Sender, action: Action) -> Effect {
+pub async fn execute(sender: &Sender, action: Action) -> Effect {
     loop {
         match sender.execute(action.clone()).await {
             Err(Failure::Refused(Refusal::Unavailable) | Failure::Expired) => {}
@@ -54,8 +57,12 @@ async fn execute(sender: &Sender, action: Action) -> Effect {
     }
 }
 
+fn key_of(venue: &Venue, name: &str) -> SigningKey {
+    keys::read_or_generate(&venue.cluster.folder.sender_key(name)).unwrap()
+}
+
 async fn open(venue: &Venue) -> (Sender, Vec<Sender>) {
-    let key = |name| keys::read_or_generate(&venue.cluster.folder.sender_key(name)).unwrap();
+    let key = |name| key_of(venue, name);
     let login = async |name| {
         let options = Options { patience: PATIENCE, ..Options::from_cluster(&venue.cluster).unwrap() };
         Client::connect(options).await.unwrap().login(key(name)).await.unwrap()
@@ -75,7 +82,7 @@ async fn open(venue: &Venue) -> (Sender, Vec<Sender>) {
     }))
     .await;
     let mut senders = Vec::new();
-    for name in ["maker", "taker", "probe"] {
+    for name in ["maker", "taker", "visitor-0", "visitor-1", "typist"] {
         let onboarded = operate(Operation::Onboard { public_key: keys::public(&key(name)), weight: 1 }).await;
         let Effect::Registered { sender: owner } = onboarded else { panic!("{onboarded:?}") };
         operate(Operation::OpenAccount { owner, deposit: Money(10i128.pow(15)) }).await;
@@ -102,6 +109,27 @@ async fn trade(oracle: Sender, senders: Vec<Sender>, told: Arc<Mutex<Told>>) {
     }
 }
 
+/// Starts a visitor and every kind of feed at each gateway.
+async fn visit_each_gateway(venue: &Venue, rounds: &Rounds) -> Vec<JoinHandle<()>> {
+    let all = Options { patience: PATIENCE, ..Options::from_cluster(&venue.cluster).unwrap() };
+    let mut visits = Vec::new();
+    for (number, gateway) in (0..).zip(&all.gateways) {
+        let counter = |what: String| {
+            let (rounds, name) = (rounds.clone(), format!("{what} at gateway {number}"));
+            rounds.lock().unwrap().insert(name.clone(), 0);
+            move || *rounds.lock().unwrap().get_mut(&name).unwrap() += 1
+        };
+        let client =
+            Client::connect(Options { gateways: vec![gateway.clone()], ..all.clone() }).await.unwrap();
+        let visitor = client.login(key_of(venue, &format!("visitor-{number}"))).await.unwrap();
+        visits.push(tokio::spawn(visit(visitor, AccountId(2 + number), counter("the visitor".into()))));
+        let operator = client.login(key_of(venue, "operator")).await.unwrap();
+        visits
+            .extend(TOPICS.map(|it| tokio::spawn(follow(operator.clone(), it, counter(format!("{it:?}"))))));
+    }
+    visits
+}
+
 impl Traders {
     pub fn start(venue: &Venue) -> Self {
         let (runtime, told) = (Runtime::new().unwrap(), Arc::<Mutex<Told>>::default());
@@ -117,11 +145,14 @@ impl Traders {
                 }
             }
         });
+        let rounds = Rounds::default();
+        let visits = runtime.block_on(visit_each_gateway(venue, &rounds));
+        runtime.block_on(senders[0].cancel_on_disconnect(PATIENCE)).unwrap();
         let trading = runtime.spawn(trade(oracle, senders.clone(), told.clone()));
-        Self { senders, told, trading, following, runtime }
+        Self { senders, told, trading, following, visits, rounds, runtime }
     }
 
-    /// Waits until the feed, which comes through the relays, has shown some more trades. Returns a height before them.
+    /// Waits until the feed, which comes through the relays, has shown some more trades, and every visitor and its feeds have gone on. Returns a height before them.
     pub fn await_trades(&self) -> Height {
         let height = self.runtime.block_on(self.senders[0].header(None)).unwrap().height;
         let lots = || self.told.lock().unwrap().lots_in_the_feed;
@@ -134,6 +165,15 @@ impl Traders {
                 Err(format!("{:?}", self.told.lock().unwrap().fates.last_chunk::<3>()))
             }
         });
+        let before = self.rounds.lock().unwrap().clone();
+        eventually(|| {
+            assert!(!self.visits.iter().any(JoinHandle::is_finished));
+            let now = self.rounds.lock().unwrap();
+            before
+                .iter()
+                .find(|&(name, count)| now[name] == *count)
+                .map_or(Ok(()), |it| Err(format!("stuck: {it:?}")))
+        });
         height
     }
 
@@ -142,10 +182,21 @@ impl Traders {
         account.positions.first().map_or(0, |position| position.size.unsigned_abs())
     }
 
+    /// Whether a client may have a dead-man switch of its own, as from rules 6 on. Only this release's gateways can be asked.
+    pub fn has_the_new_rules(&self) -> bool {
+        let action = Action::from(orders::ClientSwitch { client: 7, at: None });
+        eventually(|| match self.runtime.block_on(self.senders[4].execute(action.clone())) {
+            Ok(Outcome { effect: Effect::Done, .. }) => Ok(true),
+            Err(Failure::Refused(Refusal::Invalid(why))) if why == orders::AWAITS_FINALIZE => Ok(false),
+            other => Err(format!("{other:?}")),
+        })
+    }
+
     /// Every fate and header stands, and the feed and the past each show every trade once.
     pub fn stop_and_check(mut self) -> u64 {
         self.told.lock().unwrap().must_stop = true;
         self.runtime.block_on(&mut self.trading).unwrap();
+        assert!(!self.visits.iter().any(JoinHandle::is_finished));
         let position = self.position();
         let in_the_feed = || self.told.lock().unwrap().lots_in_the_feed;
         eventually(|| if in_the_feed() >= position { Ok(()) } else { Err("the feed lacks trades".into()) });

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::NodeId;
 
+use crate::last_release::last_release;
 use crate::weed::subnet::own_address;
 use crate::weed::{KEY_ID, Running, SECRET, Server, URL};
 
@@ -42,6 +43,7 @@ pub fn said(Output { stdout, stderr, .. }: &Output) -> String {
 
 pub struct Venue {
     nodes: BTreeMap<NodeId, Running>,
+    installed: BTreeMap<NodeId, Release>,
     _store: Running,
     endpoint: String,
     last_release: PathBuf,
@@ -52,11 +54,7 @@ pub struct Venue {
 impl Venue {
     /// The last release makes it, and runs it.
     pub fn new() -> Self {
-        let built = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/scripts/build-last-release"))
-            .output()
-            .unwrap();
-        assert!(built.status.success(), "{}", said(&built));
-        let last_release = PathBuf::from(String::from_utf8(built.stdout).unwrap().trim());
+        let last_release = last_release();
         let dir = tempfile::tempdir().unwrap();
         let objects = dir.path().join("objects");
         fs::create_dir(&objects).unwrap();
@@ -83,8 +81,15 @@ impl Venue {
         let made = init.args(["init", "hosts.toml", "--dir", "."]).current_dir(dir.path()).output().unwrap();
         assert!(made.status.success(), "{}", said(&made));
         let cluster = ClusterFile::load(&Folder::new(dir.path()).cluster_file()).unwrap();
-        let mut venue =
-            Self { nodes: BTreeMap::new(), _store: server.start(), endpoint, last_release, cluster, dir };
+        let mut venue = Self {
+            nodes: BTreeMap::new(),
+            installed: BTreeMap::new(),
+            _store: server.start(),
+            endpoint,
+            last_release,
+            cluster,
+            dir,
+        };
         venue.install(Release::Last, |_| true);
         venue
     }
@@ -136,9 +141,20 @@ impl Venue {
 
     /// Kills those nodes, starts them on `release`, and waits until every node is ready and no hash differs.
     pub fn install(&mut self, release: Release, which: impl Fn(NodeId) -> bool) {
+        self.installed
+            .extend(self.cluster.processes().filter(|&node| which(node)).map(|node| (node, release)));
+        self.restart(release, which);
+    }
+
+    pub fn restart_all(&mut self) {
+        self.restart(Release::This, |_| true);
+    }
+
+    /// `release` is the one whose `status` says when they are ready.
+    fn restart(&mut self, release: Release, which: impl Fn(NodeId) -> bool) {
         self.kill(&which);
         for node in self.cluster.processes().filter(|&node| which(node)) {
-            self.start(release, node, &[]);
+            self.start(self.installed[&node], node, &[]);
         }
         self.await_status(release, |status| status["ready_nodes"] == status["nodes"]);
     }
@@ -151,6 +167,25 @@ impl Venue {
             assert_eq!(status["diverged"], Value::Array(Vec::new()));
             if wanted(&status) { Ok(status) } else { Err(format!("{status:#}")) }
         })
+    }
+
+    /// A node closes a link that brings what it cannot read. The sender then tries again or elsewhere, and clients see nothing.
+    pub fn assert_every_message_was_read(&self) {
+        let complaints = [
+            "Unexpected variant",
+            "Unexpected length",
+            "Not all bytes read",
+            "Invalid ",
+            "malformed",
+            "panicked",
+            "exceeded its authority",
+        ];
+        for node in self.cluster.processes() {
+            let log = fs::read_to_string(self.log_of(node)).unwrap();
+            assert!(log.contains("link up"), "{node} does not log its links");
+            let complaint = log.lines().find(|line| complaints.iter().any(|it| line.contains(it)));
+            assert_eq!(complaint, None, "in the log of {node}");
+        }
     }
 
     fn log_of(&self, node: NodeId) -> PathBuf {
