@@ -45,7 +45,12 @@ The promise to follow any leap belongs to the releases before 0.4.0. Pinning the
 now passes through an empty block of rules 4, and would have waited for `set-clock` there. Those blocks keep the time of the stop, so the
 primary looks back over the anchors that share its tip's time.
 
+That was still not enough, as [a stored folder showed](bugs/upgrade/leaving-rules-4-followed-any-clock.md).
+
 ## What was not done
+
+Hyperliquid's adapter still knows the forms in which 0.4.0 made a stop. We deleted them with the other branches, and put them back: a stop of the venue
+can be over within the 10 s of a nonce, and a resent request would then have been placed twice.
 
 A stop could have gone straight to rules 6. It stops at 5, so that anchors are worked out just as 0.5.0 does, and that release can still
 serve the result.

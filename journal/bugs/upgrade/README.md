@@ -16,3 +16,4 @@
 | After an upgrade with a doubtful grant, one absent and one pausing replica hold up the other five | [upgrade-waits-on-a-pausing-replica](upgrade-waits-on-a-pausing-replica.md) |
 | The command line called a later release's block damaged | [command-line-failed-at-later-records](command-line-failed-at-later-records.md) |
 | The pause of an upgrade grew with the number of accounts | [pause-grew-with-accounts](pause-grew-with-accounts.md) |
+| A venue that left rules 4 followed the wall clocks however far | [leaving-rules-4-followed-any-clock](leaving-rules-4-followed-any-clock.md) |

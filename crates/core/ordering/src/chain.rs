@@ -177,6 +177,10 @@ impl Chain {
         }
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = &Arc<Anchor>> {
+        (0..=self.tip().id.index).rev().map_while(|index| self.get(index))
+    }
+
     /// That of one of its anchors. The heirs are known only once that is accepted.
     pub fn roll<'a>(&'a self, anchor: &'a Anchor) -> Roll<'a> {
         let place = anchor.id.index.checked_sub(self.base().id.index);

@@ -77,8 +77,7 @@ impl Tip {
 /// The manuals of the releases before 0.4.0 promised that an upgrade resumes by itself. The empty blocks on the way from their
 /// rules keep the time of the stop.
 fn stopped_before_rules_4(View { chain, .. }: &View) -> bool {
-    let newest_first = (0..=chain.tip().id.index).rev().map_while(|index| chain.get(index));
-    newest_first.take_while(|it| it.time == chain.tip().time).any(|it| it.rules < Rules::V4)
+    chain.newest_first().take_while(|it| it.time == chain.tip().time).any(|it| it.rules < Rules::V4)
 }
 
 #[derive(Default)]

@@ -35,8 +35,10 @@ impl History {
     /// could run. Only the plan sets a bound: a survivor cannot tell for how long the venue went on without it.
     pub(crate) fn undone_until(self, chain: &Chain) -> UnixMillis {
         let tip = chain.tip();
-        // An epoch's first block is sealed in the cold start.
-        let begins_epoch = self.is_ahead_of(chain) || !tip.seal.trading;
+        // An epoch's first block is sealed in the cold start. So is the last one of old rules, which undoes nothing.
+        let last_traded = chain.newest_first().find(|it| it.seal.trading);
+        let begins_epoch = self.is_ahead_of(chain)
+            || last_traded.map_or(tip.height.epoch() > Epoch(0), |it| it.height.epoch() < tip.height.epoch());
         match self.plan.planned_ms {
             _ if !begins_epoch => 0,
             planned @ 1.. if tip.height.epoch() <= self.plan.epoch => planned,
