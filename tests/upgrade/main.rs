@@ -7,12 +7,15 @@ mod calm;
 mod folders;
 mod given;
 mod interrupted;
+#[path = "../last_release/mod.rs"]
+mod last_release;
 mod power_cut;
 mod restored;
 #[path = "../room/mod.rs"]
 mod room;
 mod rules_2;
 mod rules_3;
+mod rules_4;
 mod stored;
 mod venue;
 #[path = "../weed/mod.rs"]

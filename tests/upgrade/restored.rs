@@ -51,12 +51,14 @@ async fn a_released_replica_is_restored_with_its_logs() {
     venue.await_agreement().await;
 }
 
-/// Release 0.1.0 had no `backup`, and `tests/live_upgrade` has 0.4.0's.
+/// Release 0.1.0 had no `backup`.
 #[tokio::test(flavor = "multi_thread")]
-async fn backups_that_0_2_0_and_0_3_0_made_are_restored() {
+async fn backups_that_earlier_releases_made_are_restored() {
     for (folder, copy) in [
         (folder!("rules-2-stopped.tar.xz"), folder!("rules-2-backup.tar.xz")),
         (folder!("rules-3-stopped.tar.xz"), folder!("rules-3-backup.tar.xz")),
+        (folder!("rules-4-stopped.tar.xz"), folder!("rules-4-backup.tar.xz")),
+        (folder!("rules-5-stopped.tar.xz"), folder!("rules-5-backup.tar.xz")),
     ] {
         let (dir, backup) = (folder.path(), copy.path().join("backup"));
         fs::remove_dir_all(dir.join("data")).unwrap();

@@ -12,6 +12,7 @@ use tidewater_cluster::{LocalCluster, Report, status};
 use tidewater_config::{ClusterFile, keys};
 use tidewater_types::action::Operation;
 use tidewater_types::block::Block;
+use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
 use tidewater_types::{Action, Effect, Entry, Fate, Height, NodeId, Outcome, REPLICAS, SenderId};
@@ -20,12 +21,14 @@ use crate::calm::OUTLAST_STALLS;
 use crate::room::room_for_a_venue;
 use crate::weed::{KEY_ID, Running, SECRET};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Venue {
     senders: BTreeMap<SenderId, Sender>,
-    file: ClusterFile,
+    pub file: ClusterFile,
+    /// Those that were started one by one.
+    pub nodes: BTreeMap<NodeId, Running>,
     /// They are killed when this is dropped.
     _processes: Box<dyn Any>,
 }
@@ -46,6 +49,20 @@ pub async fn eventually<T>(what: &str, mut ask: impl AsyncFnMut() -> Option<T>) 
 fn reports(file: &ClusterFile) -> Vec<Report> {
     let processes: Vec<_> = file.processes().collect();
     status::fetch(file, &processes, Duration::from_secs(2)).into_iter().flatten().flatten().collect()
+}
+
+pub fn spawn_node(binary: &Path, folder: &Path, node: NodeId) -> Running {
+    let mut command = Command::new(binary);
+    command.args(["node", &node.to_string(), "--dir"]).arg(folder);
+    command.stderr(File::create(folder.join(format!("{node}.log"))).unwrap());
+    command.envs([
+        ("AWS_ACCESS_KEY_ID", KEY_ID),
+        ("AWS_SECRET_ACCESS_KEY", SECRET),
+        ("NO_PROXY", "*"),
+        ("TIDEWATER_FRUGAL", "1"),
+        OUTLAST_STALLS,
+    ]);
+    Running(command.spawn().unwrap())
 }
 
 impl Venue {
@@ -74,6 +91,10 @@ impl Venue {
 
     /// As on real hosts, with the cluster file and the certificates of the release.
     pub async fn start_nodes(folder: &Path) -> Self {
+        Self::start_nodes_of(BINARY.as_ref(), folder).await
+    }
+
+    pub async fn start_nodes_of(binary: &Path, folder: &Path) -> Self {
         let (turn, path) = (room_for_a_venue(), folder.join("cluster.toml"));
         // Its ports are fixed, so it gets a loopback address of its own.
         let host = crate::weed::subnet::own_address(1).to_string();
@@ -85,24 +106,12 @@ impl Venue {
             .replace("[[gateway]]\n", "[[gateway]]\nprivate = true\n");
         fs::write(&path, marked).unwrap();
         let file = ClusterFile::load(&path).unwrap();
-        let spawn = |node: NodeId| {
-            let mut command = Command::new(BINARY);
-            command
-                .args(["node", &node.to_string(), "--dir"])
-                .arg(folder)
-                .stderr(File::create(folder.join(format!("{node}.log"))).unwrap());
-            command.envs([
-                ("AWS_ACCESS_KEY_ID", KEY_ID),
-                ("AWS_SECRET_ACCESS_KEY", SECRET),
-                ("NO_PROXY", "*"),
-                ("TIDEWATER_FRUGAL", "1"),
-                OUTLAST_STALLS,
-            ]);
-            Running(command.spawn().unwrap())
-        };
-        let mut nodes: Vec<_> = file.processes().map(spawn).collect();
+        let mut nodes: Vec<_> = file.processes().map(|node| spawn_node(binary, folder, node)).collect();
         let is_ready = |it: &Vec<Report>| {
-            it.len() == file.nodes().count() && it.iter().all(|report| report.status.waiting_for.is_none())
+            it.len() == file.nodes().count()
+                && it.iter().all(|report| {
+                    report.status.waiting_for.as_ref().is_none_or(|it| it.starts_with(WRONG_CLOCKS))
+                })
         };
         eventually("every node", async || {
             for (node, Running(process)) in file.processes().zip(&mut nodes) {
@@ -112,7 +121,10 @@ impl Venue {
             Some(reports(&file)).filter(is_ready)
         })
         .await;
-        Self::connect(file, Box::new((nodes, turn))).await
+        Self {
+            nodes: file.processes().zip(nodes).collect(),
+            ..Self::connect(file.clone(), Box::new(turn)).await
+        }
     }
 
     async fn connect(file: ClusterFile, processes: Box<dyn Any>) -> Self {
@@ -124,7 +136,7 @@ impl Venue {
         for key in named.iter().map(|path| keys::read(path).unwrap()).chain(seeded) {
             senders.extend(client.login(key).await.map(|sender| (sender.id(), sender)));
         }
-        Self { senders, file, _processes: processes }
+        Self { senders, file, nodes: BTreeMap::new(), _processes: processes }
     }
 
     pub fn sender(&self, sender: SenderId) -> &Sender {

@@ -121,9 +121,8 @@ impl Query {
     /// Until these rules are required, some node may not know it, and would close the link that brought it.
     pub fn rules(&self) -> Rules {
         match self {
-            Self::FullWorkingOrders { .. } | Self::Past(past::PastQuery::Marks { .. }) => Rules::V5,
             Self::Past(past::PastQuery::FullCertificate { .. }) => Rules::V6,
-            _ => Rules::V4,
+            _ => Rules::CURRENT,
         }
     }
 

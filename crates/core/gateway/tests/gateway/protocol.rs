@@ -299,6 +299,21 @@ fn the_example_on_the_page_is_the_real_bytes() {
 }
 
 #[test]
+fn a_query_reaches_no_node_until_all_know_it() {
+    use tidewater_types::query::{Query, past::PastQuery};
+    use tidewater_types::{client::Request, peer::ToGateway, seal::Rules};
+
+    use crate::rig::*;
+    let mut rig = Rig::new();
+    let query = Query::Past(PastQuery::FullCertificate { sender: None, key: rig.cancel().key });
+    for is_known in [false, true] {
+        rig.send(CLIENT, Request::Query { id: 1, asker: ALICE, query: query.clone() });
+        assert_eq!(rig.queried.iter().any(|it| it.1 == query), is_known);
+        rig.hear(executor(0), ToGateway::Required(Rules::V6));
+    }
+}
+
+#[test]
 fn the_page_states_the_limits_that_the_gateway_has() {
     use tidewater_gateway::limits::*;
 
