@@ -1,14 +1,14 @@
 //! Reads certificates out of the part of the DAG that is archived with each block.
 
-use std::io;
 use std::sync::Arc;
 
+use memchr::memmem;
 use tidewater_dag::{HistoryReader, certificates_of_block};
 use tidewater_past::Blocks;
 use tidewater_runner::histories;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
-use tidewater_types::block::Record;
+use tidewater_types::block::{BlockHeader, Record};
 use tidewater_types::dag::Anchor;
 use tidewater_types::peer::Step;
 use tidewater_types::query::QueryError;
@@ -19,15 +19,15 @@ use crate::history::View;
 
 /// In the order that the block's batches ran. Some may still lack receipts.
 fn each_of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
-    let (first, newest) = (view.replay(height)?, view.newest().height.number());
+    let (first, newest) = (view.searched_replay(height)?, view.newest().height.number());
     let (height, number) = (first.header.height, height.number());
     let parent = match number {
         1 => Arc::new(Anchor::genesis((first.anchor.cut.0.len() / REPLICAS) as u8)),
-        _ => view.replay(Height(number - 1))?.anchor.clone(),
+        _ => view.searched_replay(Height(number - 1))?.anchor.clone(),
     };
     let read = |number| {
         let mut reader = HistoryReader::default();
-        let histories = histories(&*view.replay(Height(number))?).ok_or(QueryError::NotFound)?;
+        let histories = histories(&*view.searched_replay(Height(number))?).ok_or(QueryError::NotFound)?;
         histories.iter().map(|history| reader.read(history).map_err(|_| QueryError::NotFound)).collect()
     };
     let found = certificates_of_block(&parent, number..=newest, read)?.into_iter().map(|found| {
@@ -65,13 +65,12 @@ pub fn of_key(
         Fate::TooOld => return Err(QueryError::TooOld),
     };
     for height in (1..=last.number()).rev().map(Height) {
-        let replay = view.replay(height)?;
+        let replay = view.searched_replay(height)?;
         let copies = copies(&replay.steps, sender, key);
         if copies.is_empty() {
             continue;
         }
-        let is_its = |record: &io::Result<Record>| matches!(record, Ok(it) if *it == Record::Duplicate { sender, key });
-        let duplicates = view.block(height)?.records().filter(is_its).count();
+        let duplicates = duplicates(view, &replay.header, Record::Duplicate { sender, key })?;
         if let Some((place, Routed { gateway, stamp, attempt, .. })) =
             the_one_that_ran(copies, duplicates, content)
         {
@@ -87,15 +86,32 @@ pub fn of_key(
     Err(QueryError::NotFound)
 }
 
+/// How often a block has this record. Searching its bytes is far quicker than decoding it, and nearly always finds none.
+fn duplicates(view: &View, header: &BlockHeader, duplicate: Record) -> Result<usize, QueryError> {
+    if header.duplicates == 0 {
+        return Ok(0);
+    }
+    let block = view.searched_block(header.height)?;
+    Ok(match memmem::find(&block.body, &codec::encode(&duplicate)) {
+        Some(_) => block.records().filter(|record| matches!(record, Ok(it) if *it == duplicate)).count(),
+        None => 0,
+    })
+}
+
 /// A block's entries under this key, each with the place of its batch.
 fn copies(steps: &[Step], sender: SenderId, key: Key) -> Vec<(usize, Routed)> {
     let is_copy = |Routed { entry, attempt, .. }: &Routed| {
         attempt.is_none_or(|it| !it.is_trial) && (entry.sender, entry.key) == (sender, key)
     };
     let bodies = steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
-    let found = bodies.enumerate().flat_map(|(place, body)| {
-        codec::sequence::<Routed>(body).map_while(Result::ok).filter(is_copy).map(move |copy| (place, copy))
-    });
+    let finder = memmem::Finder::new(&key.0);
+    let found =
+        bodies.enumerate().filter(|(_, body)| finder.find(body).is_some()).flat_map(|(place, body)| {
+            codec::sequence::<Routed>(body)
+                .map_while(Result::ok)
+                .filter(is_copy)
+                .map(move |copy| (place, copy))
+        });
     found.collect()
 }
 

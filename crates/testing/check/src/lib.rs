@@ -76,7 +76,6 @@ pub use history::History;
 pub use report::Report;
 
 use capacity::Capacity;
-use findings::Findings;
 use headers::Headers;
 use history::Stream;
 use records::Offers;
@@ -133,20 +132,18 @@ pub fn check(history: &History) -> io::Result<Report> {
     chain::check_solvency(&audits, &mut findings);
     let capacity = Capacity::new(&run, &chain, &headers, run.facts.capacity_floor);
 
-    let judge_shares = || -> io::Result<(Shares, Findings)> {
+    let judge_keys = || {
         let offers = Offers { by_second: &by_second, bills: &chain.bills };
         let shares = Shares::find(&run, &capacity, &copies, &offers)?;
-        let findings = fairness::check(&run, &capacity, &shares, &offers)?;
-        Ok((shares, findings))
+        findings.merge(fairness::check(&run, &capacity, &shares, &offers)?);
+        drop(by_second);
+        keys::check(&run, &chain, &headers, &shares, &cancel_alls, &by_key, &mut findings)
     };
-    let (shares, money_findings) =
-        rayon::join(judge_shares, || chain::replay_money(run.facts, blocks, audits));
-    let (shares, fairness_findings) = shares?;
-    findings.merge(fairness_findings);
+    // One thread replays the money, for about as long as all others take over the rest.
+    let (money_findings, judged) = rayon::join(|| chain::replay_money(run.facts, blocks, audits), judge_keys);
+    let (tally, stale) = judged?;
     findings.merge(money_findings?);
-    drop(by_second);
 
-    let (tally, stale) = keys::check(&run, &chain, &headers, &shares, &cancel_alls, &by_key, &mut findings)?;
     let mut report = Report::new(&run, &chain, &headers, &tally, &stale, findings);
     report.stalled_us = stalled_us;
     report.stale_fills_by_arrival.take_if(|_| !compared_arrivals);

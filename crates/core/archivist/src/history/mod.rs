@@ -36,13 +36,13 @@ mod writer;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
 
 use tidewater_archive::spans::Mark;
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges, UnknownLayout, cut};
 use tidewater_runner::Sealed;
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::machine::{Halt, Status};
 use tidewater_types::query::QueryError;
@@ -91,7 +91,7 @@ pub struct History {
     damaged_total: u64,
     /// The damaged pieces that the disk would not give. That may pass.
     unread: VecDeque<Piece>,
-    searched: Arc<Mutex<VecDeque<Block>>>,
+    searched: Arc<view::Searched>,
     /// Whether what is lacking may yet be fetched or made again.
     pub is_repairing: bool,
     /// The same, apart from the records that were left out under load, which are always made again.

@@ -19,6 +19,28 @@ use crate::watched::may_pass;
 
 /// A client that comes back asks about many keys of a few blocks.
 const SEARCHED_BLOCKS: usize = 4;
+/// A certificate takes the input of its key's block, and of a few on each side.
+const SEARCHED_REPLAYS: usize = 8;
+
+/// The last blocks in which keys were sought, newest first. All views share them.
+#[derive(Default)]
+pub(super) struct Searched {
+    blocks: Mutex<VecDeque<Block>>,
+    replays: Mutex<VecDeque<Arc<Replay>>>,
+}
+
+fn kept_or_read<T: Item>(
+    (kept, most): (&Mutex<VecDeque<T>>, usize),
+    height: Height,
+    read: impl FnOnce() -> Result<T, QueryError>,
+) -> Result<T, QueryError> {
+    let mut kept = kept.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+    let place = kept.iter().position(|it| it.height().number() == height.number());
+    let found = place.and_then(|at| kept.remove(at)).map_or_else(read, Ok)?;
+    kept.push_front(found.clone());
+    kept.truncate(most);
+    Ok(found)
+}
 
 /// Blocks are found by their numbers, whatever the epoch.
 pub struct View {
@@ -37,8 +59,7 @@ pub struct View {
     /// Only fates below this can be known to be gone.
     pub(super) fates_sought_below: u64,
     pub(super) damage: SyncSender<FailedRead>,
-    /// The last blocks in which keys were sought, newest first. All views share them.
-    pub(super) searched: Arc<Mutex<VecDeque<Block>>>,
+    pub(super) searched: Arc<Searched>,
 }
 
 impl View {
@@ -94,13 +115,17 @@ impl View {
             Filed::Whole(fate) => return Ok(fate),
             Filed::In(height) => height,
         };
-        let mut searched = self.searched.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
-        let kept = searched.iter().position(|block| block.header.height.number() == height.number());
-        let block = kept.and_then(|at| searched.remove(at)).map_or_else(|| self.block(height), Ok)?;
-        let fate = fate_in(&block, height, sender, key);
-        searched.push_front(block);
-        searched.truncate(SEARCHED_BLOCKS);
-        Ok(fate)
+        Ok(fate_in(&self.searched_block(height)?, height, sender, key))
+    }
+
+    /// As [`Self::block`], for one that may soon be searched again.
+    pub fn searched_block(&self, height: Height) -> Result<Block, QueryError> {
+        kept_or_read((&self.searched.blocks, SEARCHED_BLOCKS), height, || self.block(height))
+    }
+
+    /// The same for [`Self::replay`].
+    pub fn searched_replay(&self, height: Height) -> Result<Arc<Replay>, QueryError> {
+        kept_or_read((&self.searched.replays, SEARCHED_REPLAYS), height, || self.replay(height))
     }
 
     fn unwritten<T: Item>(&self, height: Height, items: fn(&Run) -> &imbl::Vector<T>) -> Option<T> {

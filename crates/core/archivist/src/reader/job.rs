@@ -211,7 +211,7 @@ fn answer(
             }))
         }
         Query::Past(PastQuery::Certificates { height }) => {
-            header_at(height, view.replay(height)?.header)?;
+            header_at(height, view.searched_replay(height)?.header)?;
             Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
         }
         Query::Past(

@@ -1,4 +1,4 @@
-//! Reads whole blocks from height 1.
+//! Reads whole blocks in order.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ pub(super) struct BlockReader {
     pub site: Arc<Site>,
     /// Tried in turn.
     pub gateways: Vec<GatewayId>,
+    pub first: Height,
     /// The last block that is wanted, once the run has one.
     pub last: watch::Receiver<Option<Height>>,
     /// How long it goes on without a new block, once `last` is known.
@@ -32,7 +33,7 @@ pub(super) struct BlockReader {
 impl BlockReader {
     /// Hands over each block in order. An error says why they stop short.
     pub async fn run(self, mut take: impl FnMut(&Block)) -> Result<()> {
-        let (mut next, mut progressed) = (Height(1), Instant::now());
+        let (mut next, mut progressed) = (self.first, Instant::now());
         for gateway in self.gateways.clone().into_iter().cycle() {
             let before = next;
             let Err(error) = self.read_from(gateway, &mut next, &mut take).await else { break };

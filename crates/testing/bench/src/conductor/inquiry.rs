@@ -1,9 +1,12 @@
 //! After the run, asks the venue for what blocks do not show: certificates, and when messages arrived.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use foldhash::HashMap;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_check::history::Event;
 use tidewater_client::{Error, Sender};
@@ -15,13 +18,20 @@ use tidewater_types::{Action, Height, UnixMillis};
 
 use super::RECOVERY;
 
-const IN_FLIGHT: usize = 16;
+/// For each operator's connection.
+const IN_FLIGHT: usize = 4;
+/// A replica keeps the last few blocks that it searched. So each is asked about so many neighbours in a row.
+const BLOCKS_IN_A_ROW: usize = 16;
+const KEYS_IN_A_ROW: usize = 256;
 /// Each costs the venue two searches of a block. A run with more gets no figure.
 const MOST_RACES: usize = 20_000;
-/// Nor does one whose races' blocks add up to more entries than this, which take a quarter of a minute to search.
+/// Nor does one whose races' blocks add up to more entries than this.
 const MOST_SEARCHED_ENTRIES: u64 = 400_000_000;
 /// No cancel runs this long after it was made.
 const CANCEL_LIFE_MS: u64 = tidewater_types::key::KEY_LIFETIME_MS;
+
+/// A message, after the block in which it ran.
+type Ran = (Height, OrderRef);
 
 /// Notes what to ask as it is shown each block.
 pub(super) struct Inquiry {
@@ -30,10 +40,10 @@ pub(super) struct Inquiry {
     /// Each block, and one of its messages.
     blocks: Vec<(Height, Option<OrderRef>)>,
     /// The takers of each order that filled lately.
-    takers: HashMap<OrderRef, Vec<OrderRef>>,
+    takers: HashMap<OrderRef, Vec<Ran>>,
     forgotten_until: UnixMillis,
     /// A cancel, and a take that filled its order and may have been made after it.
-    races: Vec<(OrderRef, OrderRef)>,
+    races: Vec<(Ran, Ran)>,
     searched_entries: u64,
 }
 
@@ -55,13 +65,13 @@ impl Inquiry {
         for record in block.records().map_while(Result::ok) {
             match record {
                 Record::Fill(fill) if let Some((maker, taker)) = fill.maker.order.zip(fill.taker.order) => {
-                    self.takers.entry(maker).or_default().push(taker)
+                    self.takers.entry(maker).or_default().push((block.header.height, taker))
                 }
                 Record::Ran { entry, .. } => {
                     let name = OrderRef { sender: entry.sender, key: entry.key };
                     ran.push(name);
                     if let Action::Cancel { order: key } = entry.action {
-                        self.note_cancel(name, OrderRef { key, ..name });
+                        self.note_cancel((block.header.height, name), OrderRef { key, ..name });
                     }
                 }
                 _ => {}
@@ -72,20 +82,21 @@ impl Inquiry {
         self.blocks.push((block.header.height, ran.get(drawn % ran.len().max(1)).copied()));
         if block.header.time > self.forgotten_until + 3 * CANCEL_LIFE_MS {
             self.forgotten_until = block.header.time - 2 * CANCEL_LIFE_MS;
-            self.takers.retain(|_, takers| takers.iter().any(|it| it.key.created() > self.forgotten_until));
+            self.takers
+                .retain(|_, takers| takers.iter().any(|(_, it)| it.key.created() > self.forgotten_until));
         }
     }
 
-    fn note_cancel(&mut self, cancel: OrderRef, order: OrderRef) {
+    fn note_cancel(&mut self, cancel: Ran, order: OrderRef) {
         let takers = self.takers.remove(&order).into_iter().flatten();
-        let close = takers.filter(|taker| cancel.key.created() <= taker.key.created() + self.skew_ms);
+        let close = takers.filter(|(_, taker)| cancel.1.key.created() <= taker.key.created() + self.skew_ms);
         let room = (MOST_RACES + 1).saturating_sub(self.races.len());
         self.races.extend(close.map(|taker| (cancel, taker)).take(room));
     }
 
     /// Spreads its questions over `operators`.
     pub async fn ask(self, operators: &[Sender], record: impl Fn(&Event)) -> Result<()> {
-        let certify = |((height, sample), operator)| async move {
+        let certify = async |operator: &Sender, &(height, sample): &(Height, Option<OrderRef>)| {
             let certificates = match ask(operator, PastQuery::Certificates { height }).await? {
                 Some(PastAnswer::Certificates(certificates)) => Some(certificates),
                 _ => None,
@@ -94,29 +105,47 @@ impl Inquiry {
                 Some(name) => certificate_of(operator, name).await?.map(Box::new),
                 None => None,
             };
-            anyhow::Ok(Event::Certified { height, certificates, sample })
+            Ok(Event::Certified { height, certificates, sample })
         };
-        let blocks = self.blocks.into_iter().zip(operators.iter().cycle());
-        stream::iter(blocks.map(certify))
-            .buffered(IN_FLIGHT)
-            .map_ok(|event| record(&event))
-            .try_collect::<()>()
-            .await?;
+        ask_all(operators, &self.blocks, BLOCKS_IN_A_ROW, certify).await?.iter().for_each(&record);
         if self.races.len() > MOST_RACES || self.searched_entries > MOST_SEARCHED_ENTRIES {
             return Ok(());
         }
-        let time = |((cancel, taker), operator)| async move {
-            let stamps = certificate_of(operator, cancel).await?.zip(certificate_of(operator, taker).await?);
-            anyhow::Ok(stamps.map(|(first, second)| (cancel, second.stamp.saturating_sub(first.stamp))))
+        let racers = BTreeSet::from_iter(self.races.iter().flat_map(|&(cancel, taker)| [cancel, taker]));
+        let racers = Vec::from_iter(racers);
+        let stamp_of = async |operator: &Sender, &ran: &Ran| {
+            Ok(certificate_of(operator, ran.1).await?.map(|it| (ran, it.stamp)))
         };
-        let races = self.races.into_iter().zip(operators.iter().cycle());
-        let timed: Vec<_> = stream::iter(races.map(time)).buffered(IN_FLIGHT).try_collect().await?;
-        if let Some(mut timed) = timed.into_iter().collect::<Option<Vec<_>>>() {
-            timed.retain(|&(_, head_start_ms)| head_start_ms > 0);
-            record(&Event::Overtaken(timed));
+        let stamps = ask_all(operators, &racers, KEYS_IN_A_ROW, stamp_of).await?;
+        if let Some(stamps) = stamps.into_iter().collect::<Option<HashMap<_, _>>>() {
+            let head_start =
+                |(cancel, taker): &(Ran, Ran)| (cancel.1, stamps[taker].saturating_sub(stamps[cancel]));
+            let timed = self.races.iter().map(head_start).filter(|&(_, head_start_ms)| head_start_ms > 0);
+            record(&Event::Overtaken(timed.collect()));
         }
         Ok(())
     }
+}
+
+/// Returns the answers in the order of the questions. Each operator asks the next `in_a_row` of them whenever it is free.
+async fn ask_all<Q, A>(
+    operators: &[Sender],
+    questions: &[Q],
+    in_a_row: usize,
+    ask: impl AsyncFn(&Sender, &Q) -> Result<A>,
+) -> Result<Vec<A>> {
+    let rows = RefCell::new(questions.chunks(in_a_row).enumerate());
+    let next_row = || rows.borrow_mut().next();
+    let take_turns = async |operator| {
+        let mut answered = Vec::new();
+        while let Some((place, row)) = next_row() {
+            let answers = stream::iter(row).map(|question| ask(operator, question)).buffered(IN_FLIGHT);
+            answered.push((place, answers.try_collect::<Vec<A>>().await?));
+        }
+        anyhow::Ok(answered)
+    };
+    let answered = try_join_all(operators.iter().map(&take_turns)).await?;
+    Ok(BTreeMap::from_iter(answered.into_iter().flatten()).into_values().flatten().collect())
 }
 
 async fn certificate_of(
@@ -172,7 +201,10 @@ mod tests {
             for record in [Record::Fill(fill), ran] {
                 inquiry.note(&Block { header: Default::default(), body: codec::encode(&record).into() });
             }
-            assert_eq!(inquiry.races, Vec::from_iter(races.then_some((cancel, taker))));
+            assert_eq!(
+                inquiry.races,
+                Vec::from_iter(races.then_some(((Height(0), cancel), (Height(0), taker))))
+            );
             assert_eq!(inquiry.blocks, [(Height(0), None), (Height(0), Some(cancel))]);
         }
     }

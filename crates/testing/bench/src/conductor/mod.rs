@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_check::history::{BlockRecorder, Event, Recorder, Reread};
+use tidewater_check::history::{BlockRecorder, Event, Recorder, Reread, Stream};
 use tidewater_types::action::Operation;
 use tidewater_types::block::Block;
 use tidewater_types::query::{Answer, Audit, Query};
@@ -55,7 +55,7 @@ pub fn run(site: &Arc<Site>, population: &Population, history: &Path, start: Sta
     [facts.profile, facts.burst_profile] = profile::watch(site, &facts);
     // Generators have finished by then, so the audit is above every outcome that they saw.
     std::thread::sleep(clock::until(start_us + workload.duration_us + DRAIN_US + LEAD_IN_US));
-    conductor.finish()?;
+    conductor.finish(|_| {})?;
     host.join().expect("watching does not panic")?;
     facts.faults = facts::scheduled_faults(site, workload, start_us);
     Ok(facts.save(history)?)
@@ -70,7 +70,8 @@ pub(crate) struct Conductor {
     /// Empty once the record is closed.
     events: Arc<Mutex<Option<Recorder>>>,
     last_block: watch::Sender<Option<Height>>,
-    block_readers: JoinSet<Result<()>>,
+    /// One of them gives the venue's whole record.
+    block_readers: JoinSet<Result<Option<Stream>>>,
     runtime: Runtime,
     _headers: Runtime,
 }
@@ -133,39 +134,63 @@ impl Conductor {
     }
 
     /// Audits the venue, once every generator has drained, and records the blocks up to the audit.
-    /// Then it reads them all again.
-    pub fn finish(mut self) -> Result<()> {
+    /// Then it reads them all again. It tells `step` what it begins.
+    pub fn finish(mut self, step: impl Fn(&str)) -> Result<()> {
+        step("reading the audit and the last blocks");
         let audit =
             self.runtime.block_on(self.final_audit()).context("the venue gave no audit after the run")?;
         let last = audit.height;
         self.last_block.send_replace(Some(last));
         record(&self.events, &Event::Audited(Box::new(audit)));
         let readers = std::mem::take(&mut self.block_readers);
-        self.runtime.block_on(readers.join_all()).into_iter().collect::<Result<()>>()?;
-        self.runtime.block_on(self.inquire(last)).context("asking for certificates")?;
+        let streams = self.runtime.block_on(readers.join_all()).into_iter().collect::<Result<Vec<_>>>()?;
+        let blocks = streams.into_iter().flatten().next().expect("one reader must give the whole record");
+        step("reading every block again, and asking for certificates");
+        let (inquired, ()) =
+            self.runtime.block_on(async { tokio::join!(self.inquire(blocks, last), self.reread(last)) });
+        inquired.context("asking for certificates")?;
         let recorder = self.events.lock().expect("recording does not panic").take();
         recorder.map(Recorder::finish).transpose()?;
         Ok(())
     }
 
-    /// Reads every block again, and asks about those that came.
-    async fn inquire(&self, last: Height) -> Result<()> {
-        let record = |event: &Event| record(&self.events, event);
-        let mut inquiry = Inquiry::new(if self.site.file.emulate { SKEW_ON_ONE_MACHINE_MS } else { SKEW_MS });
-        let reread = |block: &Block| {
-            record(&Event::Reread { height: block.header.height, block: Some(Reread::of(block)) });
-            inquiry.note(block);
-        };
-        if self.reader(self.site.gateways().collect(), RECOVERY).run(reread).await.is_err() {
-            record(&Event::Reread { height: last, block: None });
+    /// Reads every block again. Each replica's gateways are asked first for one part of them.
+    async fn reread(&self, last: Height) {
+        let (mut parts, edge) = (JoinSet::new(), |turn| last.0 * turn as u64 / REPLICAS as u64);
+        for turn in (0..REPLICAS).filter(|&turn| edge(turn) < edge(turn + 1)) {
+            let (first, last, events) = (Height(edge(turn) + 1), Height(edge(turn + 1)), self.events.clone());
+            let reader = self.reader(self.site.gateways_from(turn).collect(), RECOVERY);
+            let reader = BlockReader { first, last: watch::channel(Some(last)).1, ..reader };
+            parts.spawn(async move {
+                let reread =
+                    |it: &Block| Event::Reread { height: it.header.height, block: Some(Reread::of(it)) };
+                if reader.run(|block| record(&events, &reread(block))).await.is_err() {
+                    record(&events, &Event::Reread { height: last, block: None });
+                }
+            });
         }
+        parts.join_all().await;
+    }
+
+    /// Asks about the recorded blocks up to `last`.
+    async fn inquire(&self, blocks: Stream, last: Height) -> Result<()> {
+        let mut inquiry = Inquiry::new(if self.site.file.emulate { SKEW_ON_ONE_MACHINE_MS } else { SKEW_MS });
+        let noting = tokio::task::spawn_blocking(move || {
+            let note = |block: Block| {
+                if block.header.height <= last {
+                    inquiry.note(&block);
+                }
+                Ok(())
+            };
+            blocks.read(note).map(|()| inquiry)
+        });
         let mut operators = Vec::new();
         for turn in 0..REPLICAS {
             operators.push(
                 log_in(self.site.options(self.site.gateways_from(turn)), self.site.operator_key()?).await?,
             );
         }
-        inquiry.ask(&operators, record).await
+        noting.await??.ask(&operators, |event| record(&self.events, event)).await
     }
 
     /// Blocks are read as they come, so that a venue which forgets them can still be judged.
@@ -186,7 +211,13 @@ impl Conductor {
     }
 
     fn reader(&self, gateways: Vec<GatewayId>, patience: Duration) -> BlockReader {
-        BlockReader { site: self.site.clone(), gateways, last: self.last_block.subscribe(), patience }
+        BlockReader {
+            site: self.site.clone(),
+            gateways,
+            first: Height(1),
+            last: self.last_block.subscribe(),
+            patience,
+        }
     }
 
     fn spawn_reader(&mut self, name: &str, gateways: Vec<GatewayId>, must_be_whole: bool) -> Result<()> {
@@ -194,8 +225,8 @@ impl Conductor {
         let mut recorder = BlockRecorder::create(&self.history, name)?;
         let task = async move {
             let whole = reader.run(|block| recorder.record(block)).await;
-            recorder.finish()?;
-            if must_be_whole { whole } else { Ok(()) }
+            let stream = recorder.finish()?;
+            if must_be_whole { whole.map(|()| Some(stream)) } else { Ok(None) }
         };
         self.block_readers.spawn_on(task, self.runtime.handle());
         Ok(())

@@ -141,8 +141,8 @@ fn play(
             ))
         })?;
 
-    step(meter, "reading the audit and the blocks");
-    conductor.finish()?;
+    conductor.finish(|what| step(meter, what))?;
+    step(meter, "stopping the venue");
     Ok(facts.save(&scratch.history)?)
 }
 

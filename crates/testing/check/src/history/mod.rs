@@ -63,7 +63,7 @@
 //! | 4 | A header arrived | `at_us: u64`, `gateway: Option<u16>`, `source: NodeId`, `BlockHeader` |
 //! | 5 | An audit was answered | `Audit` |
 //! | 6 | A key's first copy left for another gateway than its sender had been using | `copy: u32`, `from: u16` |
-//! | 7 | A block was asked for again after the run, as were all below it | `height: u64`, and if it came, the hashes of its header and its body: `Option<([u8; 32], [u8; 32])>` |
+//! | 7 | A block was asked for again after the run, as were all below it. They come in any order | `height: u64`, and if it came, the hashes of its header and its body: `Option<([u8; 32], [u8; 32])>` |
 //! | 8 | The certificates of a block, and of one of its messages, were asked for. In order of height | `height: u64`, `Option<Vec<Certificate>>`, `Option<KeyCertificate>` |
 //! | 9 | For each fill whose maker's cancel arrived before the take: the cancel, and its head start in ms | `Vec<(OrderRef, u64)>` |
 //!
