@@ -15,8 +15,12 @@ use crate::{Site, clock, host};
 
 /// Each reading is this long before a burst, so that it does not slow it.
 const BURST_LEAD_US: Micros = 50_000;
-/// A message counts in a stage once it has left it, so a burst lasts until its backlog has gone.
+/// A message counts in a stage once it has left it, so a burst lasts this much longer.
 const BURST_TAIL_US: Micros = 500_000;
+/// It lasts longer still while more than this part of its copies await a verdict.
+const LEFT_OF_A_BURST: f64 = 0.02;
+const BACKLOG_READING_US: Micros = 100_000;
+const LONGEST_BACKLOG_US: Micros = 2_000_000;
 /// Outside bursts there is a reading this often, so that little is lost with a node that is killed.
 const READING_US: Micros = 2_000_000;
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -33,59 +37,87 @@ type Counters = BTreeMap<Counter, f64>;
 
 /// Returns once the measured time is over, with its profile and that of its bursts. There is none if no node answered.
 pub(crate) fn watch(site: &Site, facts: &Facts) -> [Option<Profile>; 2] {
-    let within = |at_us: Micros| at_us.clamp(facts.start_us, facts.end_us);
+    let within = |at_us: Micros| (at_us - BURST_LEAD_US).clamp(facts.start_us, facts.end_us);
     let bursts = facts.cancel_bursts(BURST_LEAD_US + BURST_TAIL_US).into_iter();
-    let bursts =
-        Vec::from_iter(bursts.map(|it| within(it.start - BURST_LEAD_US)..within(it.end - BURST_LEAD_US)));
-    let is_in_a_burst = |at_us: &Micros| bursts.iter().any(|it| it.contains(at_us));
-    let regular = (facts.start_us..facts.end_us).step_by(READING_US as usize).filter(|it| !is_in_a_burst(it));
-    let edges = bursts.iter().flat_map(|it| [it.start, it.end]).chain([facts.end_us]);
-    let mut times_us = Vec::from_iter(regular.chain(edges));
-    times_us.sort_unstable();
-    times_us.dedup();
-
-    let (mut reader, mut rises) = (Reader::default(), [Counters::new(), Counters::new()]);
-    let mut last_us = None;
-    for at_us in times_us {
-        thread::sleep(clock::until(at_us));
-        let rise = reader.read(site);
-        let Some(since_us) = last_us.replace(at_us) else { continue };
-        for sums in &mut rises[..1 + usize::from(is_in_a_burst(&since_us))] {
-            rise.iter().for_each(|(counter, amount)| *sums.entry(counter.clone()).or_default() += amount);
+    let mut bursts = Vec::from_iter(bursts.map(|it| within(it.start)..within(it.end)));
+    let mut reader = Reader { site, nodes: Nodes::default(), read_us: 0, own_cpu_s: 0.0, pending: 0.0 };
+    let (mut whole, mut in_bursts) = (Counters::new(), Counters::new());
+    reader.read_at(facts.start_us);
+    for place in 0..bursts.len() {
+        let next_us = bursts.get(place + 1).map_or(facts.end_us, |next| next.start);
+        let burst = &mut bursts[place];
+        add(&mut whole, &reader.read_until(burst.start));
+        let (usual_pending, mut rise) = (reader.pending, reader.read_at(burst.end));
+        let copies = rise.get(&Counter::Metric(COPIES.into(), Vec::new())).copied().unwrap_or(0.0);
+        let latest_us = next_us.min(burst.end + LONGEST_BACKLOG_US);
+        while reader.pending > usual_pending + LEFT_OF_A_BURST * copies && burst.end < latest_us {
+            burst.end = latest_us.min(burst.end + BACKLOG_READING_US);
+            add(&mut rise, &reader.read_at(burst.end));
         }
+        add(&mut whole, &rise);
+        add(&mut in_bursts, &rise);
     }
-    let [whole, in_bursts] = &rises;
+    add(&mut whole, &reader.read_until(facts.end_us));
     let has_answers = |rise: &Counters| rise.keys().any(|it| matches!(it, Counter::Metric(..)));
-    [(whole, vec![facts.start_us..facts.end_us; 1]), (in_bursts, bursts.clone())]
-        .map(|(rise, spans_us)| has_answers(rise).then(|| profile(rise, spans_us)))
+    [(whole, vec![facts.start_us..facts.end_us; 1]), (in_bursts, bursts)]
+        .map(|(rise, spans_us)| has_answers(&rise).then(|| profile(&rise, spans_us)))
 }
 
-#[derive(Default)]
-struct Reader {
-    /// Each process's CPU time and counters, when it last answered.
-    last: BTreeMap<NodeId, (f64, Counters)>,
+fn add(sums: &mut Counters, rise: &Counters) {
+    rise.iter().for_each(|(counter, amount)| *sums.entry(counter.clone()).or_default() += amount);
+}
+
+struct Reader<'a> {
+    site: &'a Site,
+    nodes: Nodes,
+    /// When the last reading was due, this process's CPU time then, and the copies that awaited a verdict.
+    read_us: Micros,
     own_cpu_s: f64,
+    pending: f64,
 }
 
-impl Reader {
-    /// How far all counters have risen since the last call.
-    fn read(&mut self, site: &Site) -> Counters {
-        let own_cpu_s = host::own_cpu_s();
-        let used_s = own_cpu_s - std::mem::replace(&mut self.own_cpu_s, own_cpu_s);
-        let mut rise = Counters::from([(Counter::CpuS("conductor", "all".into()), used_s)]);
-        let processes = Vec::from_iter(site.file.processes());
-        for (&node, answer) in processes.iter().zip(status::fetch(&site.file, &processes, PATIENCE)) {
-            if let Some(reports) = answer.ok().filter(|all| all.iter().all(|it| it.responsive)) {
-                let is_observer = site.observer.map(NodeId::Gateway) == Some(node);
-                self.note(node, reports[0].usage.cpu_s, counters(node, is_observer, &reports), &mut rise);
-            }
+impl Reader<'_> {
+    /// As [`Self::read_at`], with regular readings on the way.
+    fn read_until(&mut self, at_us: Micros) -> Counters {
+        let mut rise = Counters::new();
+        while self.read_us < at_us {
+            add(&mut rise, &self.read_at(at_us.min(self.read_us + READING_US)));
         }
         rise
     }
 
+    /// Waits until then, and says how far all counters have risen since the last reading.
+    fn read_at(&mut self, at_us: Micros) -> Counters {
+        thread::sleep(clock::until(at_us));
+        let (file, own_cpu_s) = (&self.site.file, host::own_cpu_s());
+        let mut rise =
+            Counters::from([(Counter::CpuS("conductor", "all".into()), own_cpu_s - self.own_cpu_s)]);
+        (self.read_us, self.own_cpu_s, self.pending) = (at_us, own_cpu_s, 0.0);
+        let processes = Vec::from_iter(file.processes());
+        for (&node, answer) in processes.iter().zip(status::fetch(file, &processes, PATIENCE)) {
+            if let Some(reports) = answer.ok().filter(|all| all.iter().all(|it| it.responsive)) {
+                let is_observer = self.site.observer.map(NodeId::Gateway) == Some(node);
+                self.nodes.note(
+                    node,
+                    reports[0].usage.cpu_s,
+                    counters(node, is_observer, &reports),
+                    &mut rise,
+                );
+                self.pending += status::metric(&reports[0], "gateway_pending_copies").unwrap_or(0.0);
+            }
+        }
+        rise
+    }
+}
+
+/// Each process's CPU time and counters, when it last answered.
+#[derive(Default)]
+struct Nodes(BTreeMap<NodeId, (f64, Counters)>);
+
+impl Nodes {
     fn note(&mut self, node: NodeId, cpu_s: f64, now: Counters, rise: &mut Counters) {
         // What a process counted before it first answered may be from before the run.
-        let Some((cpu_before_s, before)) = self.last.insert(node, (cpu_s, now.clone())) else { return };
+        let Some((cpu_before_s, before)) = self.0.insert(node, (cpu_s, now.clone())) else { return };
         let has_fallen = |(counter, &was): (&Counter, &f64)| {
             matches!(counter, Counter::Metric(..)) && now.get(counter).is_none_or(|&it| it < was)
         };
@@ -116,7 +148,7 @@ fn counters(node: NodeId, is_observer: bool, reports: &[Report]) -> Counters {
         if let ("thread_cpu_seconds_total", [thread]) = (&**name, &values[..]) {
             counters.insert(Counter::CpuS(role(thread), thread.clone()), *value);
             unnamed_s -= value;
-        } else if [stages::METRIC, LATENCY, TAKE_LATENCY].iter().any(|it| name.starts_with(it)) {
+        } else if [stages::METRIC, LATENCY, TAKE_LATENCY, COPIES].iter().any(|it| name.starts_with(it)) {
             counters.insert(Counter::Metric(name.clone(), values), *value);
         }
     }
@@ -128,6 +160,7 @@ fn counters(node: NodeId, is_observer: bool, reports: &[Report]) -> Counters {
 /// The gateway's histograms: of cancels and of all orders, and of takes.
 const LATENCY: &str = "gateway_latency_seconds";
 const TAKE_LATENCY: &str = "gateway_take_seconds";
+const COPIES: &str = "gateway_copies_total";
 
 #[derive(Default)]
 struct Histogram {
@@ -209,10 +242,10 @@ mod tests {
 
     #[test]
     fn a_node_counts_from_its_first_answer_and_from_nothing_once_it_has_restarted() {
-        let (mut reader, mut rise) = (Reader::default(), Counters::new());
+        let (mut nodes, mut rise) = (Nodes::default(), Counters::new());
         let counter = Counter::Metric("a".into(), Vec::new());
         for (cpu_s, count) in [(9.0, 1_000.0), (10.0, 1_100.0), (1.0, 2_000.0), (3.0, 5.0), (4.0, 6.0)] {
-            reader.note(NodeId::Primary(ReplicaId(0)), cpu_s, [(counter.clone(), count)].into(), &mut rise);
+            nodes.note(NodeId::Primary(ReplicaId(0)), cpu_s, [(counter.clone(), count)].into(), &mut rise);
         }
         assert_eq!(rise[&counter], 100.0 + 2_000.0 + 5.0 + 1.0);
     }

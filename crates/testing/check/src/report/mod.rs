@@ -32,7 +32,7 @@
 //! | `consensus_message_bytes` | `p50` and `max` |
 //! | `replica_peak_rss_mb`, `replica_cpu_cores` | Of the busiest replica with its workers |
 //! | `generator_lag_ms` | From due time to the socket |
-//! | `profile`, `burst_profile` | By the nodes' own metrics: the measured time, and the bursts of cancels with 500 ms after each. They cover `seconds`, in which `copies` were due |
+//! | `profile`, `burst_profile` | By the nodes' own metrics: the measured time, and the bursts of cancels with at least 500 ms after each. They cover `seconds`, in which `copies` were due |
 //! | `profile.cpu.ROLE` | `cores`, `ns_per_copy`, and that by `threads`, of all nodes of the role together |
 //! | `profile.cancel`, `.quote`, `.take` | The mean `client_ms`, as the sum of `generator_ms`, each of the `stages` and `other_ms`. A stage also has a `p99_ms`, rounded up to a bucket. `at_gateway_ms` is the gateways' own measure of all stages but the last |
 //! | `groups.NAME.sent`, `.executed`, `.throttled`, `.missed` | Distinct keys |
