@@ -1,7 +1,9 @@
 //! What the operator is shown, against what clients were told.
 
+use std::path::Path;
 use std::time::Duration;
 
+use procfs::process::all_processes;
 use serde_json::Value;
 use tidewater_cluster::Target;
 use tidewater_monitor::Dashboard;
@@ -23,6 +25,15 @@ fn total(venue: &Venue, name: &str, label: (&str, &str)) -> f64 {
     metrics.filter(|it| it.name == name && has_label(&it.labels)).map(|it| it.value).sum()
 }
 
+/// A process runs on for a while after its SIGSTOP, on a busy machine.
+fn is_stopped(venue: &Venue, node: &str) -> bool {
+    let is_it = |words: Vec<String>| {
+        words.iter().any(|it| it == node) && words.iter().any(|it| Path::new(it).starts_with(venue.path()))
+    };
+    let process = all_processes().unwrap().flatten().find(|it| it.cmdline().is_ok_and(is_it)).unwrap();
+    process.tasks().unwrap().flatten().all(|task| task.stat().is_ok_and(|it| it.state == 'T'))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_trace_and_the_latency_count_the_time_in_a_stalled_gateways_socket() {
     const STALL: Duration = Duration::from_millis(500);
@@ -30,6 +41,7 @@ async fn a_trace_and_the_latency_count_the_time_in_a_stalled_gateways_socket() {
     let (mut binary, sender) = Binary::login(&venue, &venue.key("alice")).await;
     let cancel = Entry { sender, key: fresh_key(), action: Action::Cancel { order: fresh_key() } };
     venue.cluster.pause(gateway).unwrap();
+    eventually("the gateway has stopped", async || is_stopped(&venue, "gateway-0")).await;
     let (verdicts, ()) = tokio::join!(binary.submit([cancel.clone()]), async {
         sleep(STALL).await;
         venue.cluster.resume(gateway).unwrap();

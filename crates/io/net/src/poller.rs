@@ -77,8 +77,8 @@ impl Owner {
 
 pub(crate) const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
-/// A wait that finds events ready takes less than this, and a microsecond for each.
-const SLEEP_US: Micros = 20;
+/// A shorter time between two waits is not worth a system call.
+const UNWATCHED_US: Micros = 200;
 
 /// An event loop with no links. Sockets may be registered with any token below 2^62.
 pub struct Poller {
@@ -130,27 +130,42 @@ impl Poller {
     pub fn wait(&mut self, deadline_us: Micros, ready: &mut Vec<Readiness>) -> io::Result<()> {
         let now_us = mono_us();
         let sleep = deadline_us > now_us;
+        // A sleep that ends at once would not show whether its events came just now, or while nobody watched.
+        if !sleep || now_us > self.reported_us + UNWATCHED_US {
+            self.unseen_since_us = self.reported_us;
+            if self.poll(Some(Duration::ZERO), now_us, ready)? || !sleep {
+                return Ok(());
+            }
+        }
         // A timer set for earlier stays: one early wake-up is cheaper than a system call every turn.
-        if sleep && (self.armed_us <= now_us || deadline_us < self.armed_us) {
+        if self.armed_us <= now_us || deadline_us < self.armed_us {
             self.armed_us = deadline_us.min(now_us + 1_000_000);
             let at = Expiration::OneShot(Duration::from_micros(self.armed_us).into());
             self.timer.set(at, TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
         }
-        match self.poll.poll(&mut self.events, (!sleep).then_some(Duration::ZERO)) {
-            Ok(()) => {
-                let sockets = self.events.iter().filter(|event| event.token() != Owner::Alarm.token());
-                ready.extend(sockets.map(Readiness::from));
-                let (woke_us, events) = (mono_us(), self.events.iter().count());
-                // Any event ends a sleep at once, unless the process is held up. That shows only past its timer.
-                let has_slept = sleep && woke_us > now_us + SLEEP_US + events as Micros;
-                self.unseen_since_us = if has_slept { woke_us.min(self.armed_us) } else { self.reported_us };
-                if events < self.events.capacity() {
-                    self.reported_us = woke_us;
-                }
-            }
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
+        // Any event ends a sleep at once, unless the process is held up. That shows only past its timer.
+        self.poll(None, self.armed_us, ready)?;
+        self.unseen_since_us = self.reported_us;
         Ok(())
+    }
+
+    /// Says whether anything happened, an alarm or a signal included. The process may be held up just after the
+    /// kernel has looked, so it is not taken to have looked later than `latest_us`.
+    fn poll(
+        &mut self,
+        timeout: Option<Duration>,
+        latest_us: Micros,
+        ready: &mut Vec<Readiness>,
+    ) -> io::Result<bool> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(true),
+            result => result?,
+        }
+        let sockets = self.events.iter().filter(|event| event.token() != Owner::Alarm.token());
+        ready.extend(sockets.map(Readiness::from));
+        if self.events.iter().count() < self.events.capacity() {
+            self.reported_us = if timeout.is_some() { latest_us } else { latest_us.min(mono_us()) };
+        }
+        Ok(!self.events.is_empty())
     }
 }
