@@ -115,6 +115,11 @@ pub(crate) fn complaint(now_us: Micros, view: &View) -> Option<String> {
         Some(survivor) => {
             format!("the forced start of epoch {epoch}, which needs primary-{survivor}, a survivor")
         }
+        None if in_reach >= QUORUM => {
+            format!(
+                "a leader: a survivor must begin epoch {epoch}. If that lasts, see what the survivors wait for"
+            )
+        }
         None => format!(
             "the forced start of epoch {epoch}, which needs four replicas and has {in_reach}. Empty ones will do: replace a \
              lost machine, or run `tidewater force-start` on one that is back"

@@ -4,7 +4,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::epoch::Plan;
-use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId};
+use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId};
 
 use super::Story;
 use super::plans::FOR_GOOD_US;
@@ -136,18 +136,29 @@ impl Story<'_> {
         let all = self.nodes_of(&[replica]);
         let nodes: &[Index] = pick(&mut self.world.random, &[&all[..2], &all[2..], &all[..]]);
         let (kind, first) = (self.world.random.random_range(0..6), self.world.nodes[nodes[0]].id);
-        self.world.note(format_args!("mishap {kind} befalls {} nodes from {first} on", nodes.len()));
+        self.world.note(format_args!(
+            "mishap {kind} befalls {} nodes from {first} on, until {until_us} us",
+            nodes.len()
+        ));
         match kind {
             0 | 1 => {
                 nodes.iter().for_each(|&index| self.world.stop(index, kind == 0));
                 nodes.iter().for_each(|&index| self.world.start_at(until_us, index));
             }
-            2 => nodes.iter().for_each(|&index| self.world.nodes[index].paused_until_us = until_us),
+            2 => self.pause(nodes, until_us),
             3 => nodes.iter().for_each(|&index| self.world.nodes[index].slow_disk = (beat_us / 8, until_us)),
             4 => self.cut_off(&[replica], until_us),
             _ => self.wake_the_strays(),
         }
         kind <= 1 && matches!(first, NodeId::Primary(_))
+    }
+
+    /// No pause is cut short, or later packets would overtake those that wait for its end.
+    fn pause(&mut self, nodes: &[Index], until_us: Micros) {
+        for &index in nodes {
+            let node = &mut self.world.nodes[index];
+            node.paused_until_us = node.paused_until_us.max(until_us);
+        }
     }
 
     fn wake_the_strays(&mut self) {
@@ -204,9 +215,7 @@ impl Story<'_> {
         self.run_beats(3)?;
         let back_us =
             self.world.now_us() + self.world.random.random_range(0..10 * self.world.scenario.beat_us());
-        self.nodes_of(&others)
-            .into_iter()
-            .for_each(|index| self.world.nodes[index].paused_until_us = back_us);
+        self.pause(&self.nodes_of(&others), back_us);
         self.wake_the_strays();
         self.replace_the_readers();
         self.start(&self.nodes_of(&[emptied]));
