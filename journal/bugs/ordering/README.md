@@ -3,6 +3,7 @@
 | what went wrong | entry |
 |---|---|
 | Three stray machines and one empty replica made a trading venue set all its data aside | [abandoned-history-took-over](abandoned-history-took-over.md) |
+| A slow link was taken for a failed peer, and got more traffic | [slow-links-got-more-traffic](slow-links-got-more-traffic.md) |
 | Machines of an abandoned forced start traded beside the venue | [strays-took-in-an-empty-replica](strays-took-in-an-empty-replica.md) |
 | After a restore that undid `finalize`, one absent host stopped every gateway | [absent-host-stopped-a-restored-venue](absent-host-stopped-a-restored-venue.md) |
 | After a restore to 0.4.0 itself, an absent host still stopped every gateway | [absent-host-stopped-released-gateways](absent-host-stopped-released-gateways.md) |

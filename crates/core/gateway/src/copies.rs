@@ -354,7 +354,8 @@ impl Copies {
 
     fn keep_waiting(&mut self, ticket: Ticket, committed: bool, cx: &mut Context) {
         let copy = self.pending.get(ticket).expect("the caller found it");
-        let patience_us = cx.venue.patience_us.max(cx.routes.workers_of(copy.holder).wait.patience_us());
+        let workers = cx.routes.workers_of(copy.holder);
+        let patience_us = cx.venue.patience_us.max(workers.wait.patience_us());
         match copy.stage {
             Stage::Acked => {}
             _ if committed => {
@@ -365,7 +366,8 @@ impl Copies {
                     cx.sessions.reply(copy.connection, ack);
                 }
             }
-            Stage::Parked if cx.now.mono_us >= copy.since_us + patience_us => {
+            // The attempt that it waits for may be queued at any worker.
+            Stage::Parked if cx.now.mono_us >= copy.since_us.max(workers.unqueued_us()) + patience_us => {
                 (copy.duplicate, copy.insist) = (false, true);
                 return self.hold(ticket, cx);
             }

@@ -156,7 +156,8 @@ impl Primary {
                 let trading = self.is_trading() && self.waited_us(now_us) < self.view.timers.silence_us;
                 let last = self.view.last_held();
                 // An answer with nothing new would only bring the same request back at once.
-                if after < last {
+                // While the last answer is still queued, the asker has only lost patience. It will ask again.
+                if after < last && !out.queues().both(from).iter().any(|queue| queue.is_backed_up()) {
                     out.send(from, catch_up::answer(&self.view.chain, whole, trading, after..=last));
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_log::{Log, Position, format, read_log};
@@ -19,7 +20,7 @@ const EARLY_BYTES: usize = 32 << 20;
 /// Several seconds of a burst.
 const UNSYNCED_BYTES: usize = 32 << 20;
 /// The most that one read returns, so that it holds the worker up for well under a millisecond.
-const READ_BYTES: usize = 256 << 10;
+const READ_BYTES: u64 = 256 << 10;
 const READ_BATCHES: usize = 192;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -165,6 +166,11 @@ impl BatchStore {
         self.lanes.get(&lane)?.early.gap_end()
     }
 
+    /// Whether a batch is stored, or waits for those before it.
+    pub fn has(&self, lane: LaneId, seq: u64) -> bool {
+        self.lanes.get(&lane).is_some_and(|lane| seq <= lane.tip().seq || lane.early.contains(seq))
+    }
+
     /// Whether to take peers' batches now. A disk that hangs or is full gets them by fetching, once it can.
     pub fn has_room(&self) -> bool {
         self.unsynced_bytes < UNSYNCED_BYTES && !self.log.is_full()
@@ -214,11 +220,11 @@ impl BatchStore {
         Ok(())
     }
 
-    /// The first batches of `from..=to`.
-    pub fn read(&self, id: LaneId, from: u64, to: u64) -> io::Result<Vec<Batch>> {
+    /// The first batches of `seqs`, until they fill `room_bytes`.
+    pub fn read(&self, id: LaneId, seqs: RangeInclusive<u64>, room_bytes: u64) -> io::Result<Vec<Batch>> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let Some(lane) = self.lanes.get(&id) else { return Ok(batches) };
-        for slot in (from..=to).map_while(|seq| lane.slot(seq)).take(READ_BATCHES) {
+        for slot in seqs.map_while(|seq| lane.slot(seq)).take(READ_BATCHES) {
             let batch = match self.unsynced.binary_search_by_key(&slot.position, |(position, ..)| *position) {
                 Ok(index) => self.unsynced[index].1.unpack()?,
                 Err(_) => match self.log.read(slot.position)? {
@@ -230,9 +236,9 @@ impl BatchStore {
                     }
                 },
             };
-            bytes += batch.body.len();
+            bytes += batch.body.len() as u64;
             batches.push(batch);
-            if bytes >= READ_BYTES {
+            if bytes >= room_bytes.min(READ_BYTES) {
                 break;
             }
         }

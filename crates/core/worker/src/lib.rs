@@ -7,6 +7,7 @@
 mod author;
 mod batch_store;
 mod delayed_retries;
+mod fetches;
 mod filter;
 mod gateways;
 mod health;

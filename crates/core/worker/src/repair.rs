@@ -1,10 +1,17 @@
 //! Fetching the batches that this worker lacks, from any replica that has them.
+//!
+//! A link loses nothing while it is up. So a batch whose author is still heard is *queued*, however late it is, and a fetch
+//! only brings a second copy. That hides a lost packet or one slow link. But where all links are slow it would slow them
+//! more, so second copies are held to a share of the first. Any other batch is fetched without limit.
 
 use std::collections::BTreeMap;
 
-use tidewater_types::batch::LaneId;
+use tidewater_policy::failover::CopyBudget;
+use tidewater_policy::reorder::weight;
+use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{LaneProgress, ToWorker};
+use tidewater_types::send_queue::longest_gap_us;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -20,6 +27,9 @@ const SILENT_US: Micros = 20_000;
 const TIMEOUT_US: Micros = 60_000;
 /// The turns that a request and its answer wait for, at both ends.
 const LATE_TURNS: Micros = 4;
+/// For each kind of lane, so many bytes from authors earn one of second copies, and so many of those can be saved up.
+const BYTES_PER_COPIED_BYTE: i64 = 8;
+const SAVED_BYTES: u32 = 128 << 10;
 
 /// A lane that lacks batches up to `through`.
 struct Need {
@@ -38,8 +48,14 @@ pub struct Repair {
     linked: [bool; REPLICAS],
     /// When a batch last came from each author.
     heard_us: [Micros; REPLICAS],
+    /// The batches of each lane after this one come by the present link to its author.
+    streamed_after: BTreeMap<LaneId, u64>,
+    /// By kind of lane.
+    second_copies: [CopyBudget; 3],
     needs: BTreeMap<LaneId, Need>,
-    /// When each lane's request in flight is given up.
+    /// The requests that have had no answer, and whether each is for second copies. None is made twice.
+    unanswered: BTreeMap<(LaneId, ReplicaId), bool>,
+    /// When another source is asked for each lane, unless an answer comes first.
     asked: BTreeMap<LaneId, Micros>,
 }
 
@@ -52,17 +68,36 @@ impl Repair {
             slack_us: 0,
             linked: Default::default(),
             heard_us: Default::default(),
+            streamed_after: BTreeMap::new(),
+            second_copies: [CopyBudget::one_in(BYTES_PER_COPIED_BYTE, SAVED_BYTES, SAVED_BYTES); 3],
             needs: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             asked: BTreeMap::new(),
         }
     }
 
     pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
         self.linked[replica.index()] = up;
+        self.streamed_after.retain(|lane, _| lane.replica != replica);
+        self.unanswered.retain(|&(_, source), _| source != replica);
     }
 
-    pub fn note_batch(&mut self, now_us: Micros, author: ReplicaId) {
-        self.heard_us[author.index()] = now_us;
+    /// It has come from its author, and has been offered to the store.
+    pub fn note_batch(&mut self, now_us: Micros, batch: &Batch, batch_store: &BatchStore) {
+        let (lane, seq) = (batch.lane, batch.tip.seq);
+        self.heard_us[lane.replica.index()] = now_us;
+        self.second_copies[lane.kind as usize].earn(weight(batch) as u32);
+        let streamed_after = self.streamed_after.entry(lane).or_insert(seq - 1);
+        if !batch_store.has(lane, seq) {
+            *streamed_after = seq.max(*streamed_after);
+        }
+    }
+
+    fn is_queued(&self, now_us: Micros, lane: LaneId, seq: u64) -> bool {
+        let author = self.nearest.iter().find(|(other, _)| *other == lane.replica);
+        let gap_us = author.map_or(0, |&(_, round_trip_us)| longest_gap_us(round_trip_us));
+        self.streamed_after.get(&lane).is_some_and(|&after| seq > after)
+            && now_us <= self.heard_us[lane.replica.index()] + gap_us + self.slack_us
     }
 
     /// What a late worker lacks is most likely unread in its own sockets, and its peers are as slow to answer.
@@ -75,10 +110,13 @@ impl Repair {
         self.nearest.iter().all(|(other, _)| self.linked[other.index()])
     }
 
-    pub fn note_answer(&mut self, now_us: Micros, lane: LaneId, empty: bool) {
+    pub fn note_answer(&mut self, now_us: Micros, source: ReplicaId, lane: LaneId, batches: &[Batch]) {
+        if self.unanswered.remove(&(lane, source)) == Some(true) {
+            self.second_copies[lane.kind as usize].spend(batches.iter().map(weight).sum::<usize>() as u32);
+        }
         self.asked.remove(&lane);
         match self.needs.get_mut(&lane) {
-            Some(need) if empty => need.ask_us = now_us + GRACE_US / 2,
+            Some(need) if batches.is_empty() => need.ask_us = now_us + GRACE_US / 2,
             // That source is asked for the rest too.
             Some(need) => _ = need.tried.pop(),
             None => {}
@@ -96,6 +134,7 @@ impl Repair {
         self.needs.retain(|&lane, need| {
             batch_store.tip(lane) < need.through && lanes.iter().any(|listed| listed.lane == lane)
         });
+        self.streamed_after.retain(|&lane, _| lanes.iter().any(|listed| listed.lane == lane));
         for listed in lanes.iter().filter(|_| batch_store.has_room()) {
             let (lane, from) = (listed.lane, batch_store.tip(listed.lane) + 1);
             let gap_end = batch_store.gap_end(lane);
@@ -106,8 +145,9 @@ impl Repair {
             if to < from {
                 continue;
             }
-            // A batch behind a gap, or from an author out of reach, is not on its way.
-            let coming = gap_end.is_none() && self.linked[lane.replica.index()];
+            // Small batches overtake large ones, so a gap shows a loss only where the link has not carried the lane.
+            let is_queued = self.is_queued(now_us, lane, from);
+            let coming = is_queued || gap_end.is_none() && self.linked[lane.replica.index()];
             let is_silent = now_us > self.heard_us[lane.replica.index()] + SILENT_US + self.slack_us;
             let grace_us = if is_proposed || is_silent { GRACE_US } else { UNPROPOSED_GRACE_US };
             let ask_us = now_us + if coming { grace_us + self.slack_us } else { 0 };
@@ -115,11 +155,17 @@ impl Repair {
             if need.tried.is_empty() {
                 need.ask_us = need.ask_us.min(ask_us);
             }
-            if now_us < need.ask_us || self.asked.contains_key(&lane) {
+            let may_ask = !is_queued || self.second_copies[lane.kind as usize].is_open();
+            if now_us < need.ask_us || self.asked.contains_key(&lane) || !may_ask {
                 continue;
             }
-            let mut sources: Vec<_> =
-                self.nearest.iter().filter(|(other, _)| self.linked[other.index()]).collect();
+            // One that owes an answer, or whose link holds the first copy, could only send the same again behind that.
+            let is_of_use = |other: ReplicaId| {
+                self.linked[other.index()]
+                    && !self.unanswered.contains_key(&(lane, other))
+                    && !(is_queued && other == lane.replica)
+            };
+            let mut sources: Vec<_> = self.nearest.iter().filter(|(other, _)| is_of_use(*other)).collect();
             // The author has failed to deliver once already.
             sources.sort_by_key(|(other, _)| (listed.held[other.index()] < from, *other == lane.replica));
             let attempt = |source: ReplicaId| (source, listed.held[source.index()] >= from);
@@ -130,6 +176,7 @@ impl Repair {
                 sources.iter().find(|(it, _)| !need.tried.contains(&attempt(*it)))
             {
                 need.tried.push(attempt(source));
+                self.unanswered.insert((lane, source), is_queued);
                 out.send(NodeId::Worker(source, lane.shard), ToWorker::Fetch { lane, from, to });
                 self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US + self.slack_us);
             }
@@ -176,7 +223,7 @@ mod tests {
             let ((mut repair, store, mut listed), mut out) = (lacking(), Outbox::default());
             (listed.proposed, listed.held[4]) = (0, 1);
             let asked_ms = (0..200).find(|&ms| {
-                repair.note_batch(1_000 * ms.min(heard_until_ms), ReplicaId(6));
+                repair.heard_us[6] = 1_000 * ms.min(heard_until_ms);
                 repair.ask(1_000 * ms, &[listed], &store, &mut out);
                 !out.0.is_empty()
             });

@@ -1,6 +1,6 @@
 //! The worker's state machine.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use tidewater_admission::{Lateness, Transit};
@@ -18,6 +18,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::batch_store::BatchStore;
+use crate::fetches::{Fetch, Fetches};
 use crate::health::{Condition, Health};
 use crate::intake::Intake;
 use crate::missing_batches::MissingBatches;
@@ -25,18 +26,8 @@ use crate::repair::Repair;
 use crate::settings::Settings;
 
 const HEARTBEAT_US: Micros = 10_000;
-/// Fetches are served this far apart, so that a replica catching up cannot crowd out trading.
-const FETCH_GAP_US: Micros = 400;
 /// The longest that a peer pauses between two dials.
 const LINKING_US: Micros = 200_000;
-const MAX_FETCHES: usize = 1_024;
-
-struct Fetch {
-    asker: NodeId,
-    lane: LaneId,
-    from: u64,
-    to: u64,
-}
 
 pub struct Worker {
     replica: ReplicaId,
@@ -69,11 +60,10 @@ pub struct Worker {
     to_show: Option<Vec<Receipt>>,
     /// The watermark that the primary last heard.
     watermark_told: Option<Height>,
-    fetches: VecDeque<Fetch>,
+    fetches: Fetches,
     /// Lanes are cut together, at most once a pace, so that their batches share a packet.
     cut_due_us: Micros,
     stream_due_us: Micros,
-    fetch_due_us: Micros,
     usage_due_us: Micros,
     heartbeat_due_us: Micros,
     /// When the last poll asked for the next.
@@ -129,10 +119,9 @@ impl Worker {
             arrived: Vec::new(),
             to_show: None,
             watermark_told: None,
-            fetches: VecDeque::new(),
+            fetches: Fetches::default(),
             cut_due_us: 0,
             stream_due_us: 0,
-            fetch_due_us: 0,
             usage_due_us: 0,
             heartbeat_due_us: 0,
             poll_due_us: Micros::MAX,
@@ -201,13 +190,14 @@ impl Worker {
             (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
             }
-            (NodeId::Worker(..), ToWorker::Batch { .. }) if !self.batch_store.has_room() => {}
-            (NodeId::Worker(author, _), ToWorker::Batch { batch, list_price }) => {
-                self.repair.note_batch(now_us, author);
-                self.receive(now_us, &batch, list_price, true)?
+            (NodeId::Worker(..), ToWorker::Batch { batch, list_price }) => {
+                if self.batch_store.has_room() {
+                    self.receive(now_us, &batch, list_price, true)?;
+                }
+                self.repair.note_batch(now_us, &batch.0, &self.batch_store);
             }
-            (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {
-                self.repair.note_answer(now_us, lane, batches.is_empty());
+            (NodeId::Worker(source, _), ToWorker::Fetched { lane, batches }) => {
+                self.repair.note_answer(now_us, source, lane, &batches);
                 let committed =
                     self.lanes.iter().find(|listed| listed.lane == lane).and_then(|listed| listed.committed);
                 // These have been through a disk. A batch from its author has only been through TLS.
@@ -235,11 +225,7 @@ impl Worker {
                 self.intake.admission.apply_usage(now_us, replica, &usage)
             }
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Fetch { lane, from: first, to }) => {
-                // An asker has given up its earlier request for the lane. One that gets no answer tries elsewhere.
-                self.fetches.retain(|fetch| (fetch.asker, fetch.lane) != (from, lane));
-                if self.fetches.len() < MAX_FETCHES {
-                    self.fetches.push_back(Fetch { asker: from, lane, from: first, to });
-                }
+                self.fetches.add(Fetch { asker: from, lane, from: first, to }, &self.lanes, out)
             }
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
@@ -368,7 +354,7 @@ impl Worker {
             if !stranded.is_empty() && !self.has_ended(listed.lane) {
                 for seq in stranded {
                     self.batch_store
-                        .read(listed.lane, seq, seq)?
+                        .read(listed.lane, seq..=seq, 0)?
                         .iter()
                         .for_each(|it| self.intake.forget(it));
                 }
@@ -541,20 +527,18 @@ impl Worker {
         }
     }
 
-    fn serve_fetch(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
-        while now_us >= self.fetch_due_us
-            && let Some(Fetch { asker, lane, from, to }) = self.fetches.pop_front()
+    /// Gateways would take a queue for a failure, and send its copies again. So they are told while one moves.
+    fn tell_of_queues(&self, out: &mut Outbox) {
+        let (queues, round_trip_us) = (out.queues(), self.timers.round_trip_us);
+        let peers = self.linked_peers.iter().map(|&replica| NodeId::Worker(replica, self.shard));
+        let moving =
+            peers.clone().filter(|&peer| queues.both(peer).iter().all(|it| it.is_moving(round_trip_us)));
+        if !self.is_cut_off
+            && moving.count() + 1 >= QUORUM
+            && peers.clone().any(|peer| queues.is_slow(peer, round_trip_us))
         {
-            let batches = self.batch_store.read(lane, from, to)?;
-            if batches.len() > 8 {
-                self.fetch_due_us = now_us + FETCH_GAP_US;
-            }
-            match asker {
-                NodeId::Worker(..) => out.send(asker, ToWorker::Fetched { lane, batches }),
-                _ => out.send(asker, ToExecutor::Fetched { lane, batches }),
-            }
+            out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::CutOff(false));
         }
-        Ok(if self.fetches.is_empty() { Micros::MAX } else { self.fetch_due_us })
     }
 }
 
@@ -578,6 +562,7 @@ impl Machine for Worker {
     }
 
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
+        self.fetches.forget(peer);
         match peer {
             NodeId::Primary(_) => {
                 self.health.lose_primary();
@@ -637,8 +622,12 @@ impl Machine for Worker {
         self.sync_us = self.batch_store.time_syncs(now_us, self.woke_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.timers.pace_us;
+            // An executor fetches what it has not been sent.
+            let has_room = |&executor: &NodeId| {
+                executor == NodeId::Executor(self.replica) || !out.queues().urgent(executor).is_backed_up()
+            };
             out.multicast(
-                self.streams.iter().copied(),
+                Vec::from_iter(self.streams.iter().copied().filter(has_room)),
                 ToExecutor::PackedBatches(std::mem::take(&mut self.arrived)),
             );
         }
@@ -651,13 +640,14 @@ impl Machine for Worker {
         if heartbeat {
             self.heartbeat_due_us = now_us + HEARTBEAT_US;
             self.tell_health(now_us, out);
+            self.tell_of_queues(out);
             self.tell_load(now_us, out);
             if self.since.is_some() {
                 self.settings.ask(now_us, self.peers(), out);
             }
             self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
         }
-        let fetch_due_us = self.serve_fetch(now_us, out)?;
+        let fetch_due_us = self.fetches.serve(now_us, &self.lanes, &self.batch_store, out)?;
         let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };
         let dues_us = [batch_due_us, sync_due_us, stream_due_us, fetch_due_us, self.heartbeat_due_us];
         self.poll_due_us = dues_us.into_iter().fold(self.intake.admission.due_us(), Micros::min).max(now_us);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::peer::{Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
 use crate::seal::Rules;
+use crate::send_queue::SendQueues;
 use crate::{Class, Height, HolderId, Micros, NodeId, UnixMillis};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,10 +63,20 @@ pub enum Command {
     Require(Rules),
 }
 
+/// What a machine asks for, and what its links still hold of all that it sent before.
 #[derive(Debug, Default)]
-pub struct Outbox(pub Vec<Command>);
+pub struct Outbox(pub Vec<Command>, SendQueues);
 
 impl Outbox {
+    /// As of the end of the machine's last turn.
+    pub fn queues(&self) -> &SendQueues {
+        &self.1
+    }
+
+    pub fn queues_mut(&mut self) -> &mut SendQueues {
+        &mut self.1
+    }
+
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         self.0.push(Command::Send(to, message.into()));
     }

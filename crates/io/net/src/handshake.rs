@@ -157,6 +157,7 @@ impl Handshakes {
         for bulk in [false, true] {
             let socket = TcpStream::connect(address)?;
             socket::detect_silence(&socket)?;
+            socket::tolerate_loss(&socket);
             let stream = TlsStream::connect(socket, self.client.clone(), tls::node_name(peer))?;
             self.begin(
                 stream,
@@ -235,6 +236,7 @@ impl Handshakes {
                 self.take(oldest);
             }
             socket::detect_silence(&socket)?;
+            socket::tolerate_loss(&socket);
             let stream = TlsStream::accept(socket, self.server.clone())?;
             self.begin(stream, Some(socket::network(address.ip())), None, registry, now_us)?;
         }

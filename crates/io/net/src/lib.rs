@@ -11,6 +11,7 @@ mod clock;
 mod delay_line;
 mod dialler;
 mod emulation;
+mod gauge;
 mod handshake;
 mod link;
 mod names;

@@ -5,11 +5,13 @@ use std::io;
 use borsh::BorshDeserialize;
 use tidewater_types::client::split_frame;
 use tidewater_types::peer::Message;
+use tidewater_types::send_queue::SendQueue;
 use tidewater_types::{Micros, NodeId};
 
 use crate::admission::{Credentials, Incumbent};
 use crate::delay_line::DelayLine;
 use crate::emulation::Path;
+use crate::gauge::Gauge;
 use crate::socket::SILENCE_LIMIT;
 use crate::{Event, Readiness, TlsStream};
 
@@ -32,6 +34,7 @@ struct Channel {
     flush_us: Micros,
     /// Of the messages that have been queued since there was no backlog.
     largest_bytes: usize,
+    gauge: Gauge,
 }
 
 pub(crate) struct Link {
@@ -39,6 +42,7 @@ pub(crate) struct Link {
     /// This end dialled it.
     pub dialled: bool,
     pub holder: Incumbent,
+    pub is_slowed_by_loss: bool,
     path: Path,
     deaf_since_us: Micros,
     /// When the link goes down, and why.
@@ -54,14 +58,25 @@ impl Link {
         streams: [TlsStream; 2],
         now_us: Micros,
     ) -> Self {
+        let is_slowed_by_loss = streams.iter().any(TlsStream::is_slowed_by_loss);
         let channels = streams.map(|stream| Channel {
             stream,
             delay_line: credentials.emulates.then(DelayLine::default),
             flush_us: 0,
             largest_bytes: 0,
+            gauge: Gauge::default(),
         });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
-        Self { peer: credentials.node, dialled, holder, path, deaf_since_us: 0, end: None, channels }
+        Self {
+            peer: credentials.node,
+            dialled,
+            holder,
+            is_slowed_by_loss,
+            path,
+            deaf_since_us: 0,
+            end: None,
+            channels,
+        }
     }
 
     /// The process at the other end, unless it is known to have hung up.
@@ -92,7 +107,7 @@ impl Link {
         now_us: Micros,
         wait_us: Micros,
     ) -> io::Result<usize> {
-        let Channel { stream, flush_us, largest_bytes, .. } = &mut self.channels[channel];
+        let Channel { stream, flush_us, largest_bytes, gauge, .. } = &mut self.channels[channel];
         let (backlog_bytes, outbound) = (stream.backlog_bytes(), stream.outbound());
         outbound.extend_from_slice(&[0; 4]);
         let frame_at = outbound.len();
@@ -105,6 +120,7 @@ impl Link {
         }
         outbound[frame_at - 4..frame_at].copy_from_slice(&(length as u32).to_le_bytes());
         *largest_bytes = length.max(if backlog_bytes > 0 { *largest_bytes } else { 0 });
+        gauge.note_written(length);
         let others_us = if backlog_bytes > 0 { *flush_us } else { Micros::MAX };
         *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
         Ok(outbound.len() - message_at)
@@ -117,6 +133,10 @@ impl Link {
         {
             self.break_off(error, now_us);
         }
+    }
+
+    pub(crate) fn send_queues(&mut self, now_us: Micros) -> [SendQueue; 2] {
+        self.channels.each_mut().map(|channel| channel.gauge.read(&channel.stream, now_us))
     }
 
     /// Reads a little, and delivers what is due.

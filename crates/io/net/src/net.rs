@@ -140,6 +140,11 @@ impl Net {
         self.links.iter().filter(|(_, link)| differs(link)).count()
     }
 
+    /// Links to other machines for which the kernel had no congestion control that tolerates loss.
+    pub fn links_without_bbr(&self) -> usize {
+        self.links.iter().filter(|(_, link)| link.is_slowed_by_loss).count()
+    }
+
     /// Call it after each [`Self::wait`].
     pub fn take_news(&mut self) -> Vec<News> {
         std::mem::take(&mut self.handshakes.admission.news)
@@ -192,7 +197,8 @@ impl Net {
         }
     }
 
-    /// Empties `out`, and makes one write to each connection that has something to send.
+    /// Empties `out`, and makes one write to each connection that has something to send. Then shows in `out` what the
+    /// links to replicas still hold.
     pub fn execute(&mut self, out: &mut Outbox) {
         let now_us = mono_us();
         for command in out.0.drain(..) {
@@ -218,6 +224,11 @@ impl Net {
             for (_, link) in &mut self.links {
                 link.flush(channel, now_us);
             }
+        }
+        let queues = &mut out.queues_mut().0;
+        queues.retain(|peer, _| self.slots.contains_key(peer));
+        for (_, link) in self.links.iter_mut().filter(|(_, link)| link.peer.replica().is_some()) {
+            queues.insert(link.peer, link.send_queues(now_us));
         }
     }
 

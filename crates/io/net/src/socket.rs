@@ -1,11 +1,12 @@
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tidewater_types::send_queue::RETRANSMISSION_US;
 
 /// How long a peer may leave data or probes unacknowledged before its link is dropped.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
@@ -19,7 +20,7 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 const LONGEST_RETRANSMISSION_MS: libc::c_int = 1_000;
 /// By default, a lost packet with none behind it is sent again after a round trip and 200 ms, and no seal waits that long.
 /// Linux allows no less than two ticks, which may be 10 ms each.
-const LEAST_RETRANSMISSION_US: libc::c_int = 30_000;
+const LEAST_RETRANSMISSION_US: libc::c_int = RETRANSMISSION_US as libc::c_int;
 const LONGEST_ACK_DELAY_US: libc::c_int = 20_000;
 
 /// Listens with room for a storm of reconnections. A restarted node gets its port back at once.
@@ -55,6 +56,20 @@ pub(crate) fn detect_silence(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))
 }
 
+/// Linux's default congestion control takes each lost packet for a full link. With 1% lost, a connection between regions then
+/// carries under 1 MB/s. BBR goes by what arrives. Any process may choose it once its module is loaded.
+pub(crate) fn tolerate_loss(socket: &TcpStream) {
+    if !tolerates_loss(socket) {
+        // A kernel without it refuses, and `status` says so.
+        _ = SockRef::from(socket).set_tcp_congestion(b"bbr");
+    }
+}
+
+/// Later versions of BBR have longer names.
+pub(crate) fn tolerates_loss(socket: &impl AsFd) -> bool {
+    SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
+}
+
 #[allow(unsafe_code)]
 fn set_option(socket: &Socket, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
     let length = size_of::<libc::c_int>() as libc::socklen_t;
@@ -65,6 +80,21 @@ fn set_option(socket: &Socket, option: libc::c_int, value: libc::c_int) -> io::R
     Ok(nix::errno::Errno::result(result).map(drop)?)
 }
 
+#[allow(unsafe_code)]
+pub(crate) fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: it is all integers, and the kernel writes `length` bytes at most.
+    let (result, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        (
+            libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length),
+            info,
+        )
+    };
+    Ok(nix::errno::Errno::result(result).map(|_| info)?)
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Write;
@@ -72,25 +102,8 @@ mod tests {
 
     use super::*;
 
-    #[allow(unsafe_code)]
     fn tcp_info(socket: &TcpStream) -> libc::tcp_info {
-        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: it is all integers, and the kernel writes `length` bytes at most.
-        unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let place = (&raw mut info).cast();
-            assert_eq!(
-                libc::getsockopt(
-                    socket.as_raw_fd(),
-                    libc::IPPROTO_TCP,
-                    libc::TCP_INFO,
-                    place,
-                    &raw mut length
-                ),
-                0
-            );
-            info
-        }
+        super::tcp_info(socket).unwrap()
     }
 
     #[test]
@@ -109,6 +122,17 @@ mod tests {
         let libc::tcp_info { tcpi_rto, tcpi_rtt, tcpi_rttvar, .. } = tcp_info(&near);
         let has_the_option = Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists();
         assert!(tcpi_rto < tcpi_rtt + 4 * tcpi_rttvar + 80_000 || !has_the_option, "{tcpi_rto} us");
+    }
+
+    #[test]
+    fn a_link_tolerates_loss_wherever_the_kernel_allows() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        SockRef::from(&near).set_tcp_congestion(b"reno").unwrap();
+        assert!(!tolerates_loss(&near));
+        tolerate_loss(&near);
+        let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control").unwrap();
+        assert!(tolerates_loss(&near) || !allowed.split_whitespace().any(|name| name == "bbr"));
     }
 
     #[test]

@@ -109,6 +109,12 @@ impl TlsStream {
         self.socket.peer_addr().ok()
     }
 
+    /// Whether it leaves this machine, and would slow down for every lost packet.
+    pub(crate) fn is_slowed_by_loss(&self) -> bool {
+        let is_remote = self.peer_address().is_some_and(|it| !it.ip().to_canonical().is_loopback());
+        is_remote && !crate::socket::tolerates_loss(&self.socket)
+    }
+
     pub fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
         self.tls.peer_certificates()?.first()
     }

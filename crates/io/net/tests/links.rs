@@ -5,6 +5,7 @@ mod support;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use support::{
     A, B, C, End, Venue, down, expect_silence, free_address, link, next_events, turn_for_a_while, up,
@@ -12,8 +13,10 @@ use support::{
 use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, mono_us};
 use tidewater_types::machine::Command::{Dial, HangUp, Multicast, Send};
+use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Message, ToGateway, ToPrimary, ToWorker};
 use tidewater_types::query::QueryError;
+use tidewater_types::send_queue::SendQueue;
 use tidewater_types::{Height, Shard};
 
 fn urgent(number: u8, length: usize) -> Message {
@@ -48,6 +51,26 @@ fn each_connection_keeps_its_order_for_every_size_and_every_peer() {
             assert!(got.into_iter().eq(expected.iter().map(|message| Event::Message(A, message.clone()))));
         }
     }
+}
+
+#[test]
+fn a_connection_shows_its_queue_and_whether_that_moves() {
+    let venue = Venue::new(false);
+    let (mut a, mut b) = linked(&venue);
+    let mut out = Outbox::default();
+    let mut turn_until = |ends: &mut [&mut End], is_done: &dyn Fn([SendQueue; 2]) -> bool| {
+        let start = Instant::now();
+        while !out.queues().0.contains_key(&B) || !is_done(out.queues().both(B)) {
+            assert!(start.elapsed() < Duration::from_secs(60), "{:?}", out.queues());
+            ends.iter_mut().for_each(|end| end.turn());
+            ends[0].net.execute(&mut out);
+        }
+    };
+    a.command(Send(B, urgent(0, 40_000_000)));
+    turn_until(&mut [&mut a], &|[urgent, bulk]| {
+        urgent.is_backed_up() && !urgent.is_moving(0) && bulk.bytes == 0
+    });
+    turn_until(&mut [&mut a, &mut b], &|[urgent, _]| urgent.bytes == 0 && urgent.is_moving(0));
 }
 
 #[test]

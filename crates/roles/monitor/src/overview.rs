@@ -211,6 +211,17 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     warnings.extend(crate::epochs::warning(cluster.plan(), now));
     warnings.extend(incomplete_past(cluster, now));
     warnings.extend(crate::certificates::warnings(now));
+    let mut without_bbr = now.metrics("links_without_bbr", &[]).filter(|(_, it)| it.value > 0.0);
+    warnings.extend(without_bbr.next().map(|(node, _)| {
+        let others = match without_bbr.count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        format!(
+            "Lost packets would slow the links of {node}{others}, which cannot use BBR. Run `modprobe tcp_bbr` on their \
+             hosts, and restart them."
+        )
+    }));
     let slow: BTreeSet<_> =
         now.metrics("slow_gateway", &[]).filter_map(|(_, it)| label(it, "gateway")).collect();
     warnings.extend(slow.iter().map(|gateway| format!("{gateway} is slow, so blocks do not wait for it.")));

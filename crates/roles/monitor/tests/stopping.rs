@@ -161,3 +161,15 @@ fn a_stray_says_nothing_of_a_stopped_venues_rules() {
     let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
     assert_eq!(upgrade.rules, 4);
 }
+
+#[test]
+fn links_that_cannot_use_bbr_are_warned_of() {
+    for (links, expected) in [(0.0, false), (6.0, true)] {
+        let (cluster, mut now) = venue();
+        for node in [worker(2), worker(3)] {
+            now.reports.get_mut(&node).unwrap().status.add("links_without_bbr", &[], links);
+        }
+        let warnings = Overview::new(&cluster, &now, &now).warnings.concat();
+        assert_eq!(warnings.contains("worker-2-0 and 1 more, which cannot use BBR"), expected);
+    }
+}

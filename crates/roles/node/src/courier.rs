@@ -163,7 +163,7 @@ struct StandIn {
 impl StandIn {
     /// What was meant for a link that has since gone down must not reach the next.
     fn take_outputs(&self, out: &mut Outbox) {
-        for (Outbox(mut commands), known) in self.outputs.try_iter() {
+        for (Outbox { 0: mut commands, .. }, known) in self.outputs.try_iter() {
             let is_current = |peer: &NodeId| self.last_changes.get(peer).is_none_or(|&last| last <= known);
             commands.retain_mut(|command| {
                 if let Command::Multicast(peers, _) = command {

@@ -280,6 +280,7 @@ impl Driver {
             };
             status.add("linked", &[("replica", &other.to_string())], f64::from(self.net.is_linked(like)));
         }
+        status.add("links_without_bbr", &[], self.net.links_without_bbr() as f64);
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
         status.add("authority_violations_total", &[], self.guard.violations as f64);
         status.add("loop_turns_total", &[], self.turns.count.load(Relaxed) as f64);

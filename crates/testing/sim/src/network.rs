@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use tidewater_types::peer::Message;
+use tidewater_types::send_queue::SendQueue;
 use tidewater_types::{Micros, ReplicaId};
 
 use self::connection::Connection;
@@ -62,6 +63,7 @@ pub struct Path {
     /// The share of packets that it loses, and until when.
     loss: (f64, Micros),
     connections: [Connection; 2],
+    queues: [SendQueue; 2],
 }
 
 impl Path {
@@ -100,6 +102,8 @@ pub struct Network {
     /// The share of packets that every path between sites loses, unless it loses more.
     pub usual_loss: f64,
     pub lost_packets: u64,
+    /// Some message has gone packet by packet.
+    pub may_have_queues: bool,
     /// All that nodes have given their links to other sites.
     pub written_between_sites_bytes: u64,
     sites: Vec<ReplicaId>,
@@ -120,6 +124,7 @@ impl Network {
             congestion: Congestion::default(),
             usual_loss: 0.0,
             lost_packets: 0,
+            may_have_queues: false,
             written_between_sites_bytes: 0,
             paths: sites.iter().flat_map(|&from| sites.iter().map(move |&to| (from, to))).map(path).collect(),
             ports: vec![Default::default(); sites.len()],
@@ -156,6 +161,29 @@ impl Network {
         let ways = [severed_since_us(self.path(from, to)), severed_since_us(self.path(to, from))];
         let heard_until_us = ways.into_iter().flatten().fold(now_us, Micros::min);
         self.path(from, to).connections.each_mut().map(|connection| connection.carried(heard_until_us))
+    }
+
+    fn is_imperfect(&mut self, now_us: Micros, from: Index, to: Index) -> bool {
+        self.sites[from] != self.sites[to]
+            && (self.loss(now_us, from, to) > 0.0
+                || self.ports[from][0].is_capped(now_us)
+                || self.ports[to][1].is_capped(now_us))
+    }
+
+    /// What the sender's kernel would show of a link. One that carries every message in one piece has no window to show.
+    pub fn measure(&mut self, now_us: Micros, from: Index, to: Index) -> Option<[SendQueue; 2]> {
+        self.path(from, to).session?;
+        if !self.is_imperfect(now_us, from, to)
+            && !self.path(from, to).connections.iter().any(Connection::is_busy)
+        {
+            return None;
+        }
+        let carried = self.carried(now_us, from, to);
+        let Path { queues, connections, .. } = self.path(from, to);
+        for ((queue, connection), carried) in queues.iter_mut().zip(connections).zip(carried) {
+            queue.measure(now_us, carried.queued_bytes(), carried.acked_bytes, connection.window_bytes());
+        }
+        Some(*queues)
     }
 
     /// On any one connection.
@@ -206,10 +234,8 @@ impl Network {
         }
         let is_between_sites = self.sites[from] != self.sites[to];
         self.written_between_sites_bytes += if is_between_sites { bytes } else { 0 };
-        let is_imperfect = self.loss(now_us, from, to) > 0.0
-            || self.ports[from][0].is_capped(now_us)
-            || self.ports[to][1].is_capped(now_us);
-        if is_imperfect && is_between_sites || self.connection(flow).is_busy() {
+        if self.is_imperfect(now_us, from, to) || self.connection(flow).is_busy() {
+            self.may_have_queues = true;
             return Sent::Queued(self.connection(flow).queue(sent_us, message).then_some(flow));
         }
         let jitter_us = jitter_us(self.jitter_us, random);

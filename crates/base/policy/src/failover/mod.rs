@@ -131,28 +131,43 @@ impl Probation {
     }
 }
 
-/// Holds extra copies to one for every 32 messages sent, so that slowness never becomes a retry storm.
+/// Holds second copies to a share of the first, so that slowness never becomes a retry storm. It counts messages or bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct CopyBudget {
-    /// In messages sent.
-    saved: u32,
-    most: u32,
+    /// In first copies.
+    saved: i64,
+    most: i64,
+    firsts_per_copy: i64,
 }
 
 impl CopyBudget {
-    const MESSAGES_PER_COPY: u32 = 32;
-
-    /// It begins with `saved_copies`, and can save up `most_copies`.
+    /// One message for every 32. It begins with `saved_copies`, and can save up `most_copies`.
     pub fn new(saved_copies: u32, most_copies: u32) -> Self {
-        Self { saved: saved_copies * Self::MESSAGES_PER_COPY, most: most_copies * Self::MESSAGES_PER_COPY }
+        Self::one_in(32, saved_copies, most_copies)
+    }
+
+    pub fn one_in(firsts_per_copy: i64, saved_copies: u32, most_copies: u32) -> Self {
+        let [saved, most] = [saved_copies, most_copies].map(|copies| i64::from(copies) * firsts_per_copy);
+        Self { saved, most, firsts_per_copy }
     }
 
     #[inline]
-    pub fn earn(&mut self, messages: u32) {
-        self.saved = self.saved.saturating_add(messages).min(self.most);
+    pub fn earn(&mut self, firsts: u32) {
+        self.saved = (self.saved + i64::from(firsts)).min(self.most);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.saved >= self.firsts_per_copy
+    }
+
+    /// For copies whose size is known only once they come. A debt is paid off before the budget opens again.
+    pub fn spend(&mut self, copies: u32) {
+        self.saved -= i64::from(copies) * self.firsts_per_copy;
     }
 
     pub fn take(&mut self) -> bool {
-        self.saved.checked_sub(Self::MESSAGES_PER_COPY).map(|left| self.saved = left).is_some()
+        let is_open = self.is_open();
+        self.spend(is_open.into());
+        is_open
     }
 }

@@ -27,6 +27,8 @@ struct Peer {
     used_us: Option<Micros>,
     /// It has been in use, and may hold work that would need sending again.
     owes: bool,
+    /// That work waits for a link that delivers, so it is not sent again yet.
+    is_queued: bool,
     /// Its link went down, and may be up again by now.
     dropped: bool,
 }
@@ -84,6 +86,7 @@ impl Peers {
             good_since_us: None,
             used_us: None,
             owes: false,
+            is_queued: false,
             dropped: false,
         });
         let (overlap_us, dial_us) = (timers.overlap_us, timers.dial_us);
@@ -162,6 +165,10 @@ impl Peers {
         }
     }
 
+    pub fn set_queued(&mut self, rank: usize, is_queued: bool) {
+        self.peers[rank].is_queued = is_queued;
+    }
+
     pub fn link_down(&mut self, node: NodeId) {
         if let Some(rank) = self.rank(node) {
             self.peers[rank].drop_link();
@@ -236,7 +243,7 @@ impl Peers {
         for (rank, peer) in self.peers.iter_mut().enumerate() {
             // With nowhere else to go, work stays with a slow node: sending it again would only add load.
             let elsewhere = self.current.is_some_and(|current| current != rank);
-            let replaced = (mem::take(&mut peer.failed) || !peer.fit) && elsewhere;
+            let replaced = (mem::take(&mut peer.failed) || !peer.fit) && elsewhere && !peer.is_queued;
             let gone = mem::take(&mut peer.dropped);
             if (gone || replaced) && mem::take(&mut peer.owes) {
                 change.failed.push((peer.node, if gone { Failure::Gone } else { Failure::Slow }));

@@ -78,12 +78,16 @@ impl Lanes {
         self.lanes.values().map(|lane| lane.ready_bytes + lane.early.bytes()).sum()
     }
 
-    /// Keeps a batch that may never commit, if there is room.
-    pub fn offer(&mut self, batch: Batch, now_us: Micros) {
-        if self.estimated_bytes < CACHE_BYTES {
-            self.estimated_bytes += weight(&batch);
-            self.touch(batch.lane, now_us).insert(batch);
+    /// Keeps a batch that may never commit, if there is room. Says whether it brings the next anchor nearer.
+    pub fn offer(&mut self, batch: Batch, now_us: Micros) -> bool {
+        if self.estimated_bytes >= CACHE_BYTES {
+            return false;
         }
+        self.estimated_bytes += weight(&batch);
+        let lane = self.touch(batch.lane, now_us);
+        let before = lane.end().seq;
+        lane.insert(batch);
+        before < lane.needed.min(lane.end().seq)
     }
 
     /// Whether the next anchor lacks batches of this lane.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tidewater_dag::{batches, moved};
 use tidewater_engine::Engine;
 use tidewater_runner::{Job, Runner};
-use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Context, Outbox, Status};
 use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
@@ -260,22 +260,27 @@ impl Feed for ReplicaFeed {
             }
             // Anchors that crossed with `Follow` have filled the gap, but the primary has stopped sending.
             (NodeId::Primary(_), ToExecutor::NeedSnapshot { .. }) => self.follow(context.out),
-            (NodeId::Worker(_, shard), ToExecutor::Batches(batches)) => {
+            (NodeId::Worker(sender, shard), ToExecutor::Batches(batches)) => {
+                let committed = &self.anchors.back().unwrap_or(&self.taken).cut;
+                let is_news = |it: &Batch| committed.tip(it.lane).is_none_or(|tip| tip.seq < it.tip.seq);
                 // Until this executor has caught up, its own worker probably has not either.
-                let relayed =
-                    self.caught_up && batches.iter().any(|batch| batch.lane.replica != self.replica);
-                if let Some(source) = self.sources.get_mut(usize::from(shard.0))
-                    && relayed
-                    && source.heard_relay(from, context)
-                {
+                let is_current =
+                    self.caught_up && batches.iter().any(|it| it.lane.replica != sender && is_news(it));
+                let mut helped = false;
+                batches.into_iter().for_each(|batch| helped |= self.lanes.offer(batch, now_us));
+                // A snapshot is no way round a link that is only slow.
+                self.blocked_us.take_if(|_| helped);
+                let Some(source) = self.sources.get_mut(usize::from(shard.0)) else { return };
+                if is_current && source.note_current(from, context) {
                     self.lanes.forget_requests(shard);
                 }
-                batches.into_iter().for_each(|batch| self.lanes.offer(batch, now_us));
             }
             (NodeId::Primary(_), ToExecutor::Borrow { holder, lane, from, to }) => {
                 let worker = NodeId::Worker(holder, lane.shard);
-                self.borrowing.insert((lane, worker));
-                context.out.send(worker, ToWorker::Fetch { lane, from, to });
+                // One that has been asked will answer once its link has room.
+                if self.borrowing.insert((lane, worker)) {
+                    context.out.send(worker, ToWorker::Fetch { lane, from, to });
+                }
             }
             (NodeId::Worker(_, shard), ToExecutor::Fetched { lane, batches }) => {
                 if self.borrowing.remove(&(lane, from)) {

@@ -1,7 +1,11 @@
 //! Which worker supplies one shard's batches.
 //!
 //! The replica's own worker always streams. When it is down, silent or lacking, the nearest other
-//! replica's worker streams too and answers the fetches, until the home worker shows signs of health.
+//! replica's worker streams too and answers the fetches, until the home worker is *current* again: it passes on
+//! other replicas' batches before they are committed.
+//!
+//! A current source is slow at worst. What it lacks is queued on a link, or it is fetching that itself, and a second
+//! stream would only add to the links' load. So it may hold an anchor up for much longer before it is left.
 
 use tidewater_types::machine::Context;
 use tidewater_types::peer::ToWorker;
@@ -10,9 +14,9 @@ use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
 /// How long a source may hold up an anchor, beyond two round trips to it.
 const PATIENCE_US: Micros = 25_000;
-/// The same while catching up, unless the source has said that it lacks batches. Megabytes are then on
-/// their way, and leaving would ask for them all again.
-const CATCH_UP_PATIENCE_US: Micros = 300_000;
+/// The same while batches are on their way, and leaving would ask for them all again: the source is current, or this
+/// executor is catching up and the source has not said that it lacks any.
+const QUEUED_PATIENCE_US: Micros = 300_000;
 /// The shortest stay away from home.
 const STAY_US: Micros = 250_000;
 const HOME: usize = 0;
@@ -33,6 +37,8 @@ pub struct Source {
     moved_us: Micros,
     blocking_us: Option<Micros>,
     lacking: bool,
+    /// When the source last showed that it is current.
+    current_us: Option<Micros>,
     /// How many other replicas' workers were lately left, and when the last was.
     strikes: (u64, Micros),
 }
@@ -49,6 +55,7 @@ impl Source {
             moved_us: 0,
             blocking_us: None,
             lacking: false,
+            current_us: None,
             strikes: (0, 0),
         }
     }
@@ -72,7 +79,11 @@ impl Source {
         self.blocking_us = blocking.then(|| self.blocking_us.unwrap_or(context.now_us));
         let (now_us, (strikes, struck_us)) = (context.now_us, self.strikes);
         let strikes = strikes.saturating_sub((now_us - struck_us) / STRIKE_US);
-        let least_us = if caught_up || self.lacking { PATIENCE_US } else { CATCH_UP_PATIENCE_US };
+        let is_current = self
+            .current_us
+            .is_some_and(|at_us| now_us < at_us + 2 * self.round_trips_us[self.at] + PATIENCE_US);
+        let is_queued = if caught_up { is_current } else { !self.lacking };
+        let least_us = if is_queued { QUEUED_PATIENCE_US } else { PATIENCE_US };
         let patience_us = 2 * self.round_trips_us[self.at]
             + least_us.max(PATIENCE_US << strikes.saturating_sub(FREE_STRIKES));
         let leaves = self.blocking_us.is_some_and(|since_us| now_us >= since_us + patience_us);
@@ -82,14 +93,17 @@ impl Source {
         leaves && self.move_on(context)
     }
 
-    /// `from` has passed on another replica's batch, so it runs and hears its peers.
-    pub fn heard_relay(&mut self, from: NodeId, context: &mut Context) -> bool {
+    /// `from` has shown that it is current.
+    pub fn note_current(&mut self, from: NodeId, context: &mut Context) -> bool {
         let returns = self.at != HOME
             && from == self.workers[HOME]
             && self.blocking_us.is_none()
             && context.now_us >= self.moved_us + STAY_US;
         if returns {
             self.move_to(HOME, context);
+        }
+        if from == self.worker() {
+            self.current_us = Some(context.now_us);
         }
         returns
     }
@@ -116,7 +130,7 @@ impl Source {
                     context.out.send(self.workers[place], ToWorker::Stream(stream));
                 }
             }
-            self.changes += 1;
+            (self.changes, self.current_us) = (self.changes + 1, None);
         }
         (self.at, self.moved_us) = (at, context.now_us);
         self.made_progress();

@@ -113,6 +113,41 @@ fn a_silent_worker_is_left_and_later_returned_to() {
 }
 
 #[test]
+fn a_worker_that_passes_on_other_lanes_in_time_is_waited_for_but_not_for_ever() {
+    let mut world = World::with_venue(1, Retention::default());
+    // One author's batches are queued on their way to it.
+    world.tamper = |from, message| {
+        if let Message::Executor(ToExecutor::Batches(batches) | ToExecutor::Fetched { batches, .. }) = message
+        {
+            batches.retain(|batch| from != worker(0) || batch.lane.replica != ReplicaId(6));
+        }
+    };
+    world.junk(6, 1);
+    let changes = [200, 150].map(|span_ms| {
+        for _ in 0..span_ms / 10 {
+            world.junk(4, 1);
+            world.run_ms(10);
+        }
+        world.metric(executor(0), "source_changes_total")
+    });
+    assert_eq!(changes, [0.0, 1.0]);
+    world.assert_agreed();
+}
+
+#[test]
+fn a_worker_that_passes_batches_on_only_after_their_commit_is_not_returned_to() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.silent.insert(worker(0));
+    world.trade_ms(400, 1);
+    let late = world.batch(4, LaneKind::Cancels, Vec::new());
+    world.commit(true);
+    world.silent.clear();
+    world.send_from(worker(0), executor(0), ToExecutor::Batches(vec![late]).into());
+    world.wait_ms(10);
+    assert!(world.streams.contains(&(worker(1), executor(0))));
+}
+
+#[test]
 fn when_every_worker_is_slow_it_stops_going_round_them_and_later_moves_as_fast_as_ever() {
     let mut world = World::with_venue(1, Retention::default());
     world.silent.extend((0..7).map(worker));

@@ -176,7 +176,7 @@ impl Machine for Gateway {
             ToGateway::CutOff(is_cut_off) => {
                 self.ailments.set_cut_off(now.mono_us, from, is_cut_off);
                 if let Some(workers) = self.routes.shard_of(from) {
-                    workers.set_cut_off(now.mono_us, from, is_cut_off);
+                    workers.hear_cut_off(now.mono_us, from, is_cut_off);
                 }
             }
             ToGateway::Declined(declines) => {

@@ -157,8 +157,7 @@ impl Routes {
         if let Some(executors) = self.executors_of(node) {
             executors.link_down(node);
         } else if let Some(workers) = self.shard_of(node) {
-            workers.set_cut_off(0, node, false);
-            workers.peers.link_down(node);
+            workers.link_down(node);
         }
     }
 

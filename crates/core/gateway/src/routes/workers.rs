@@ -6,6 +6,9 @@
 //! go to a spare too, within a budget: a second copy costs less than a wrong verdict.
 //! The worker has failed once either shows that the venue went on without it, or once it says that its
 //! replica is cut off, and another's has not been.
+//!
+//! Copies are *queued* while they wait for a link that is slow and delivers: this gateway's to the worker, or the worker's to
+//! its peers. That is no silence. The worker may be left for one that proves quicker, but it keeps what it was sent.
 
 use std::collections::VecDeque;
 
@@ -36,6 +39,10 @@ struct Account {
     passed_over: Option<PassedOver>,
     /// Since when it has said that its replica is cut off.
     cut_off_us: Option<Micros>,
+    /// The last that it said on this link was that its replica is not cut off.
+    was_in_touch: bool,
+    /// When its copies were last known to be queued.
+    queued_us: Option<Micros>,
 }
 
 #[derive(Clone, Copy)]
@@ -196,10 +203,28 @@ impl Workers {
         Some((ticket, self.peers.node(rank), self.peers.node(spare)))
     }
 
-    pub fn set_cut_off(&mut self, now_us: Micros, worker: NodeId, is_cut_off: bool) {
+    /// Takes a worker's word. It says that it is in touch when a link comes up, on a change, and while copies are queued.
+    pub fn hear_cut_off(&mut self, now_us: Micros, worker: NodeId, is_cut_off: bool) {
         if let Some(rank) = self.peers.rank(worker) {
-            self.accounts[rank].cut_off_us = is_cut_off.then_some(now_us);
+            let account = &mut self.accounts[rank];
+            let is_queued = !is_cut_off && account.was_in_touch;
+            (account.cut_off_us, account.queued_us) =
+                (is_cut_off.then_some(now_us), is_queued.then_some(now_us));
+            account.was_in_touch = !is_cut_off;
         }
+    }
+
+    pub fn link_down(&mut self, worker: NodeId) {
+        if let Some(rank) = self.peers.rank(worker) {
+            let account = &mut self.accounts[rank];
+            (account.cut_off_us, account.queued_us, account.was_in_touch) = (None, None, false);
+        }
+        self.peers.link_down(worker);
+    }
+
+    /// Since when no copy has been queued at any of them.
+    pub fn unqueued_us(&self) -> Micros {
+        self.accounts.iter().filter_map(|account| account.queued_us).max().unwrap_or(0)
     }
 
     /// This process did not run for a while, so the silence was its own.
@@ -217,6 +242,12 @@ impl Workers {
     ) -> Change {
         (self.silent, self.due_us) = (None, Micros::MAX);
         for rank in 0..self.accounts.len() {
+            if out.queues().is_slow(self.peers.node(rank), self.round_trip_us) {
+                self.accounts[rank].queued_us = Some(now_us);
+            }
+            let is_queued =
+                self.accounts[rank].queued_us.is_some_and(|at_us| now_us < at_us + self.silence_us);
+            self.peers.set_queued(rank, is_queued);
             self.watch(now_us, rank, pending, executors, out);
             match self.peers.current_rank() {
                 _ if !self.peers.has_served_probation(now_us, rank) => {}
@@ -281,7 +312,8 @@ impl Workers {
         }
         let waited_us = |span_us: Micros| (since_us + span_us).max(account.delivered_us + span_us * 2 / 3);
         let hedge_at_us = waited_us((patience_us * 3 / 4).max(self.silence_us).min(patience_us));
-        let silent_at_us = waited_us(patience_us);
+        let silent_at_us =
+            waited_us(patience_us).max(account.queued_us.map_or(0, |at_us| at_us + patience_us));
         let is_silent = now_us >= silent_at_us;
         if is_silent && let Some(PassedOver { sent_time, witness, .. }) = account.passed_over {
             // Nearer replicas would have answered first. Those that stand still are cut off with this one.

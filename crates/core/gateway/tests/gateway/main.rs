@@ -17,5 +17,6 @@ mod refusals;
 mod rig;
 mod sessions;
 mod sick_replicas;
+mod slow_links;
 mod throttles;
 mod traffic;

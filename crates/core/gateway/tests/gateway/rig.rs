@@ -137,7 +137,7 @@ pub struct Rig {
     /// No executor announces these unasked.
     pub logouts: Vec<admin::LoggedOut>,
     pub rechecked_from: Vec<u32>,
-    out: Outbox,
+    pub out: Outbox,
     serial: u128,
 }
 

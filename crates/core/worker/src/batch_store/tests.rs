@@ -87,7 +87,7 @@ fn a_damaged_batch_is_a_failure_of_the_disk_which_a_restart_mends() {
     assert_eq!(held_batches(&*disk.handle()).unwrap().1[&lane], 1);
     disk.handle().write(&file_name(0), SECTOR_BYTES as u64 + 10, vec![0xff]);
     disk.settle();
-    assert!(matches!(batch_store.read(lane, 1, 1).map_err(Halt::from), Err(Halt::Disk(_))));
+    assert!(matches!(batch_store.read(lane, 1..=1, 0).map_err(Halt::from), Err(Halt::Disk(_))));
     disk.crash(0);
     assert_eq!(BatchStore::open(disk.handle()).unwrap().tip(lane), 0);
 }

@@ -28,7 +28,8 @@ pub enum ToGateway {
         healthy: bool,
     },
     /// From a worker, on a change: whether its replica is out of touch with every quorum. It still takes
-    /// messages, since every other replica may be too.
+    /// messages, since every other replica may be too. It repeats `false` every 10 ms while its batches wait for links that
+    /// are slow and deliver, so that their copies are not sent again.
     CutOff(bool),
     /// From a worker, on a change: whether this gateway has trailed for so long that it is not waited for.
     Slow(bool),

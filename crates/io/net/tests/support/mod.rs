@@ -61,7 +61,9 @@ impl End {
     }
 
     pub fn command(&mut self, command: Command) {
-        self.net.execute(&mut Outbox(vec![command]));
+        let mut out = Outbox::default();
+        out.0.push(command);
+        self.net.execute(&mut out);
     }
 
     pub fn turn(&mut self) {

@@ -101,6 +101,7 @@ leading                      1 while this replica leads
 link_sent_bytes              Bytes sent to other nodes
 linked                       1 while a primary or a worker has a link to its like in that replica
 links                        Peers with a link up
+links_without_bbr            Links to other machines that slow down for every lost packet, since the kernel has no BBR
 liquidations                 Turns in which an account was liquidated, since this node loaded its state
 live_replicas                Replicas heard lately, this one included
 log_bytes                    The size of this node's log on disk

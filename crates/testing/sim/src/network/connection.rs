@@ -113,6 +113,10 @@ impl Connection {
         self.carried
     }
 
+    pub fn window_bytes(&self) -> u64 {
+        self.window as u64 * SEGMENT_BYTES
+    }
+
     /// Counts a message, unless the queue is full.
     pub fn admit(&mut self, bytes: u64) -> bool {
         let queued_bytes = self.carried.queued_bytes();

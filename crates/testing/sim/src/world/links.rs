@@ -107,6 +107,17 @@ impl World<'_> {
         }
     }
 
+    /// As `tidewater-net` does at the end of a turn.
+    pub(super) fn measure_links(&mut self, from: Index) {
+        let (now_us, queues) = (self.now_us(), &mut self.send_queues[from].0);
+        queues.clear();
+        if self.network.may_have_queues {
+            for (to, peer) in self.nodes.iter().enumerate().filter(|(_, it)| it.id.replica().is_some()) {
+                queues.extend(self.network.measure(now_us, from, to).map(|both| (peer.id, both)));
+            }
+        }
+    }
+
     pub(super) fn move_packets(&mut self, flow: Flow, step: Step) {
         let (Flow { from, to, session, .. }, mut due) = (flow, Vec::new());
         self.network.step(self.now_us(), flow, step, &mut due);

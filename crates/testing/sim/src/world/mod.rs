@@ -16,6 +16,7 @@ use tidewater_types::clock::ClockState;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
 use tidewater_types::peer::ToPrimary;
+use tidewater_types::send_queue::SendQueues;
 use tidewater_types::{GatewayId, Micros, NodeId, QUORUM, REPLICAS, release};
 
 pub use self::duplicates::Unheard;
@@ -69,6 +70,8 @@ pub struct World<'a> {
     pub fewest_shards: u8,
     agenda: Agenda<(Index, Event)>,
     outbox: Outbox,
+    /// By node, as of its last poll.
+    send_queues: Vec<SendQueues>,
 }
 
 /// Why a run cannot go on.
@@ -81,6 +84,7 @@ impl<'a> World<'a> {
             scenario,
             network: Network::new(scenario, nodes.iter().map(|node| node.site).collect()),
             volumes: Default::default(),
+            send_queues: vec![SendQueues::default(); nodes.len()],
             efforts: vec![Effort::default(); nodes.len()],
             nodes,
             clients: Clients::new(scenario, &mut random),
@@ -246,7 +250,9 @@ impl<'a> World<'a> {
         let now_us = self.now_us();
         let now = self.nodes[index].now(now_us);
         let Some(program) = &mut self.nodes[index].program else { return };
+        std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
         input(program.machine(), now, &mut self.outbox);
+        std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
         self.poll_by(now_us + GATHER_US.max(self.scenario.jitter_us / 8), index);
         self.carry_out(index);
     }
@@ -283,7 +289,10 @@ impl<'a> World<'a> {
         }
         let (id, now) = (node.id, node.now(now_us));
         let Some(program) = &mut node.program else { return Ok(()) };
-        let due_us = match program.machine().poll(now, &mut self.outbox) {
+        std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
+        let polled = program.machine().poll(now, &mut self.outbox);
+        std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
+        let due_us = match polled {
             Ok(due_us) => due_us,
             Err(halt) => return self.halted(index, halt),
         };
@@ -301,6 +310,7 @@ impl<'a> World<'a> {
             it.executor.note_time(now.mono_us + self.efforts[index].done_us - now_us);
         }
         self.carry_out(index);
+        self.measure_links(index);
         if let busy_us @ 1.. = self.efforts[index].take_us() {
             self.nodes[index].paused_until_us = now_us + busy_us;
         }

@@ -1,0 +1,80 @@
+//! Copies that wait for a slow link are not sent again.
+
+use tidewater_types::peer::{Decline, ToGateway};
+
+use crate::rig::*;
+
+/// The venue goes on without an order, for half a second in which `each_turn` runs every 10 ms.
+fn pass_over_an_order(mut each_turn: impl FnMut(&mut Rig, u64)) -> Rig {
+    let mut rig = Rig::new();
+    rig.committing = true;
+    rig.submit_order(1);
+    assert_eq!(rig.submission().0, worker(0));
+    for turn in 0..50 {
+        each_turn(&mut rig, turn);
+        rig.run_ms(10);
+    }
+    rig
+}
+
+fn tell_of_a_queue(rig: &mut Rig, _turn: u64) {
+    rig.hear(worker(0), ToGateway::CutOff(false));
+}
+
+#[test]
+fn a_worker_keeps_its_copies_for_as_long_as_it_says_that_they_are_queued() {
+    let mut rig = pass_over_an_order(tell_of_a_queue);
+    assert_eq!(rig.submissions, []);
+    rig.faults.insert(worker(0), Fault::Silent);
+    rig.run_ms(100);
+    assert_eq!(rig.submission().0, worker(1));
+}
+
+#[test]
+fn one_that_takes_no_more_keeps_them_too() {
+    let mut rig = pass_over_an_order(|rig, turn| {
+        tell_of_a_queue(rig, turn);
+        if turn == 5 {
+            rig.faults.insert(worker(0), Fault::Unfit);
+        }
+    });
+    assert_eq!(rig.submissions, []);
+    rig.submit_order(2);
+    assert_eq!(rig.submission().0, worker(1));
+    rig.run_ms(50);
+    assert_eq!(rig.submission().0, worker(1));
+}
+
+#[test]
+fn a_link_that_drops_ends_the_wait_at_once() {
+    let mut rig = pass_over_an_order(tell_of_a_queue);
+    rig.faults.insert(worker(0), Fault::Down);
+    rig.run_ms(1);
+    assert_eq!(rig.submission().0, worker(1));
+}
+
+#[test]
+fn the_gateways_own_queue_counts_only_while_it_moves() {
+    for moves in [true, false] {
+        let rig = pass_over_an_order(|rig, turn| {
+            let [urgent, _] = rig.out.queues_mut().0.entry(worker(0)).or_default();
+            urgent.measure(rig.now.mono_us, 1 << 20, if moves { turn } else { 0 }, 14_000);
+        });
+        assert_eq!(rig.submissions.is_empty(), moves);
+    }
+}
+
+#[test]
+fn a_duplicate_waits_for_the_attempt_that_is_queued_at_another_worker() {
+    let mut rig = Rig::new();
+    rig.submit_order(1);
+    let first = rig.submission();
+    rig.decline(&first, Decline::Duplicate);
+    for _ in 0..50 {
+        rig.hear(worker(1), ToGateway::CutOff(false));
+        rig.run_ms(10);
+    }
+    assert_eq!(rig.submissions, []);
+    rig.run_ms(300);
+    assert!(rig.submissions[0].1.insist);
+}

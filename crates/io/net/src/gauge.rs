@@ -1,0 +1,44 @@
+//! Reads a connection's [`SendQueue`] from the kernel, as seldom as will do.
+
+use tidewater_types::Micros;
+use tidewater_types::send_queue::SendQueue;
+
+use crate::TlsStream;
+use crate::socket::tcp_info;
+
+/// A queue of less than this part of a window has room whatever has been acknowledged.
+const SHORT_PART: u64 = 4;
+/// Such a queue is read only this often, to see whether it moves.
+const SHORT_READ_EVERY_US: Micros = 10_000;
+
+#[derive(Default)]
+pub(crate) struct Gauge {
+    queue: SendQueue,
+    /// Since the last reading.
+    written_bytes: u64,
+}
+
+impl Gauge {
+    pub(crate) fn note_written(&mut self, bytes: usize) {
+        self.written_bytes += bytes as u64;
+    }
+
+    /// Between readings, all that is written counts as queued.
+    pub(crate) fn read(&mut self, stream: &TlsStream, now_us: Micros) -> SendQueue {
+        let most_bytes = self.queue.bytes + self.written_bytes;
+        let is_due = self.queue.measured_us() == 0
+            || most_bytes > self.queue.window_bytes / SHORT_PART
+            || most_bytes > 0 && now_us >= self.queue.measured_us() + SHORT_READ_EVERY_US;
+        if is_due && let Ok(info) = tcp_info(stream) {
+            // Packets on their way may be short, so this counts what they take of the window.
+            let in_packets = |packets: u32| u64::from(packets) * u64::from(info.tcpi_snd_mss);
+            let unsent_bytes = stream.backlog_bytes() as u64 + u64::from(info.tcpi_notsent_bytes);
+            let bytes = unsent_bytes + in_packets(info.tcpi_unacked.min(info.tcpi_snd_cwnd));
+            self.queue.measure(now_us, bytes, info.tcpi_bytes_acked, in_packets(info.tcpi_snd_cwnd));
+            self.written_bytes = 0;
+        }
+        let mut queue = self.queue;
+        queue.bytes += self.written_bytes;
+        queue
+    }
+}
