@@ -44,7 +44,7 @@ async def new_market(login: Login) -> str:
 
 async def open_market(login: Login, spec: actions.MarketSpec) -> None:
     assert isinstance(await effect(await login("operator"), actions.ListMarket(spec)), outcomes.Listed)
-    await (await login("oracle")).execute(actions.Prices({spec.symbol: spec.price}))
+    await (await login("oracle")).execute(actions.Prices({spec.symbol: spec.first_price}))
 
 
 async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login: Login) -> None:
