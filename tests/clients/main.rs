@@ -21,6 +21,7 @@ mod past;
 mod public_certificate;
 mod python;
 mod quoting;
+mod reads;
 mod relays;
 mod risk;
 mod sick;

@@ -42,6 +42,10 @@ bugs! {
     PresumeTheSeventhDead,
     /// Anchors and batches are let go once they are executed, whatever snapshots exist.
     PruneWithoutSnapshots,
+    /// A read is confirmed by ballots from before it came.
+    ReadOnOldBallots,
+    /// A read is confirmed by any four replicas, caught up or not.
+    ReadWithAnyFour,
     /// Three that are caught up readmit a fourth, though nobody has been struck out.
     ReadmitWithoutAStrike,
     /// A worker gives a receipt for a batch before its sync has completed.

@@ -12,11 +12,12 @@ use tidewater_archivist::{
     Archivist, Borrowed, Conditions, Event, Forks, HEAVY_PER_S, Loaded, Queue, Report, Request, Start,
 };
 use tidewater_engine::Crew;
+use tidewater_policy::timers::Timers;
 use tidewater_runner::{Progress, Runner, Sealed};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Context, Halt, Links, Outbox};
-use tidewater_types::peer::{Replay, ToExecutor, ToGateway};
+use tidewater_types::peer::{Position, Replay, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::seal::Rules;
 use tidewater_types::seal::Seal;
@@ -31,7 +32,7 @@ use crate::follower::FollowerFeed;
 use crate::replica::ReplicaFeed;
 use crate::reruns::Reruns;
 use crate::schedule::Schedule;
-use crate::serve::{Heartbeats, Notices, Reader, Recent, Refusals, Requests, Streams};
+use crate::serve::{Confirmations, Heartbeats, Notices, Reader, Recent, Refusals, Requests, Streams};
 use crate::surge::Surge;
 
 /// The longest time between two polls, and so the grain of the feeds' timeouts.
@@ -79,6 +80,7 @@ pub struct Executor {
     notices: Notices,
     refusals: Refusals,
     requests: Requests,
+    confirmations: Confirmations,
     blocks: Recent<Block>,
     replays: Recent<Arc<Replay>>,
     block_streams: Streams<Block>,
@@ -136,6 +138,7 @@ impl Executor {
         blocks.expect_readers();
         let executor = Self {
             refusals: Refusals::default(),
+            confirmations: Confirmations::new(Timers::of(&layout)),
             layout,
             queue,
             report: Report { is_disk_low: low_disks.archive, ..Report::default() },
@@ -398,13 +401,32 @@ impl Executor {
         again_us
     }
 
+    /// `None` until every node is known to have the messages that go with it.
+    fn position(&self) -> Option<Position> {
+        let is_in_next_block = self.runner.steps_between_jobs() != Some(0);
+        (self.required_rules >= Rules::V6)
+            .then_some(Position { sealed: self.runner.anchor.height, is_in_next_block })
+    }
+
+    /// Moves on the reads that wait for a quorum. Returns when to call again.
+    fn confirm_reads(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
+        let Some((me, position)) = self.replica.zip(self.position()).filter(|_| self.is_serving()) else {
+            self.confirmations.refuse_all(out);
+            return Micros::MAX;
+        };
+        let answer = |question, out: &mut Outbox| self.requests.queries.push(now_us, question, out);
+        self.confirmations.release(self.runner.anchor.id.index, position, answer, out);
+        self.confirmations.ask(now_us, me, position.sealed, out)
+    }
+
     /// Does a little of what others have asked for. Returns when to call again.
     fn serve(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
         let (serving, height) = (self.is_serving(), self.runner.anchor.height);
         self.heartbeats.poll(serving && !self.is_draining, &self.runner.anchor, &self.notices, out);
+        let (reads_us, position) = (self.confirm_reads(now_us, out), self.position());
         let (blocks, queue) = (&self.blocks, &mut self.queue);
         let requests_us = if let Some(engine) = self.runner.engine.live().filter(|_| serving) {
-            self.requests.poll(&Reader { engine, blocks, now_us }, queue, out)
+            self.requests.poll(&Reader { engine, blocks, now_us, position }, queue, out)
         } else {
             self.requests.refuse_queries(out);
             Micros::MAX
@@ -432,6 +454,6 @@ impl Executor {
             to_follower,
         );
         let tick_us = now_us + PACES_PER_TICK * self.layout.pace_us;
-        tick_us.min(requests_us).min(blocks_us).min(replays_us)
+        tick_us.min(reads_us).min(requests_us).min(blocks_us).min(replays_us)
     }
 }

@@ -26,15 +26,15 @@ use crate::ailments::Ailments;
 use crate::copies::{Context, Copies};
 use crate::drain::Drain;
 use crate::feeds::{self, Feeds};
+use crate::freshness::Freshness;
 use crate::gait::GaitTeller;
 use crate::jobs::{Claim, Finding, Purpose};
 use crate::limits::QUIET_PENDING;
 use crate::logins::{self, Logins};
 use crate::pauses::Pauses;
 use crate::pending::Pending;
-use crate::queries::{Queries, Question, Waiter, reads_sealed_blocks};
+use crate::queries::{Queries, Question, Waiter};
 use crate::routes::Routes;
-use crate::seen::Seen;
 use crate::sessions::{STOPPING, Sessions};
 use crate::signatures::Signatures;
 use crate::venue::Venue;
@@ -52,6 +52,8 @@ pub struct Gateway {
     routes: Routes,
     /// The executor that has been asked to shadow the one in use.
     shadow: Option<NodeId>,
+    /// An executor could not confirm a read. The only one that hears a quorum may be among those that are not dialled.
+    seeks_executors_until_us: Micros,
     sessions: Sessions,
     signatures: Signatures,
     logins: Logins,
@@ -86,6 +88,7 @@ impl Gateway {
             venue: Venue::new(&Timers::of(&layout)),
             routes: Routes::new(id, home, follower, &layout),
             shadow: None,
+            seeks_executors_until_us: 0,
             sessions: Sessions::default(),
             signatures: Signatures::default(),
             logins: Logins::default(),
@@ -217,19 +220,7 @@ impl Gateway {
                 let reason = format!("this gateway speaks version {PROTOCOL_VERSION}, not {version}");
                 self.sessions.reply(connection, Reply::LoginFailed { public_key, reason });
             }
-            Request::Query { id, asker, query } => {
-                match self.allow(now, connection, asker, query.is_public(), Some(&query)) {
-                    Ok(Login { identity: Identity { holder, .. }, generation, .. }) => {
-                        let waiter = Waiter::Client { connection, id };
-                        let (seen, after) = self.known_to_client(now, connection, &query);
-                        let question = Question { waiter, asker, holder, generation, query };
-                        self.queries.ask_as_of(now.mono_us, question, seen, after);
-                    }
-                    Err(error) => {
-                        self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) })
-                    }
-                }
-            }
+            Request::Query { id, asker, query } => self.query(now, connection, id, asker, query, None),
             Request::Subscribe { id, asker, topic, from } => {
                 // A refusal too says that nothing more comes under this id.
                 self.feeds.unsubscribe(connection, id, &mut self.queries);
@@ -271,7 +262,8 @@ impl Gateway {
     /// Makes a connection's later queries reflect block `height`, and every block that has been published.
     pub fn catch_up(&mut self, connection: ConnectionId, height: Height) {
         if let Some(session) = self.sessions.get(connection) {
-            session.seen = session.seen.and_block(height.max(self.venue.published()));
+            session.sealed = session.sealed.max(height).max(self.venue.published());
+            session.seen = session.seen.and_block(session.sealed);
         }
     }
 
@@ -279,15 +271,29 @@ impl Gateway {
     pub fn join(&mut self, now: Now, connection: ConnectionId) {
         let time = self.time(now);
         if let Some(session) = self.sessions.get(connection) {
-            session.opened = time;
+            (session.opened, session.unconfirmed_from) = (time, Some(self.queries.next_id()));
         }
     }
 
     /// Spares a connection's queries the wait for all that ran before it opened, since no client is behind it.
     pub fn make_internal(&mut self, connection: ConnectionId) {
         if let Some(session) = self.sessions.get(connection) {
-            session.opened = 0;
+            (session.opened, session.unconfirmed_from) = (0, None);
         }
+    }
+
+    /// Spares a connection's queries their own confirmations. It calls [`Self::confirm`] ahead of each group of them.
+    pub fn leave_confirming_to(&mut self, connection: ConnectionId) {
+        if let Some(session) = self.sessions.get(connection) {
+            session.confirms_itself = true;
+        }
+    }
+
+    /// Asks for the newest header. Once that has come, the connection's queries reflect all that had run anywhere by now.
+    /// Before rules 6 it is only a query.
+    pub fn confirm(&mut self, now: Now, connection: ConnectionId, id: u32, asker: SenderId) {
+        let freshness = (self.venue.rules >= Rules::V6).then(|| Freshness::unconfirmed(&self.venue));
+        self.query(now, connection, id, asker, Query::Header { height: None }, freshness);
     }
 
     /// Takes a link's message that the caller found to be signed on these terms.
@@ -449,18 +455,28 @@ impl Gateway {
         (feeds, feeds::Context { now, venue, sessions, queries, jobs })
     }
 
-    /// What a client may know as it asks: these blocks, and through another gateway all that ran before this time.
-    fn known_to_client(
+    fn query(
         &mut self,
         now: Now,
         connection: ConnectionId,
-        query: &Query,
-    ) -> (Seen, Option<UnixMillis>) {
-        let (seen, opened) = self.sessions.get(connection).map(|it| (it.seen, it.opened)).unwrap_or_default();
-        let sealed = if reads_sealed_blocks(query) { seen.newest } else { Height(0) };
-        // What can no longer change is read in an outage too. A restore may have set the clock back.
-        let clock = self.venue.clock(now).filter(|_| self.venue.is_live(now));
-        (seen.and_block(sealed.max(self.venue.published())), clock.map(|clock| opened.min(clock)))
+        id: u32,
+        asker: SenderId,
+        query: Query,
+        freshness: Option<Freshness>,
+    ) {
+        match self.allow(now, connection, asker, query.is_public(), Some(&query)) {
+            Ok(Login { identity: Identity { holder, .. }, generation, .. }) => {
+                let session = self.sessions.get(connection).expect("it was allowed");
+                let freshness = freshness.unwrap_or_else(|| Freshness::of(&query, session, &self.venue, now));
+                let waiter = Waiter::Client { connection, id };
+                self.queries.ask(
+                    now.mono_us,
+                    Question { waiter, asker, holder, generation, query },
+                    freshness,
+                );
+            }
+            Err(error) => self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) }),
+        }
     }
 
     /// Admits a query, or with `None` a subscription.

@@ -16,6 +16,7 @@ mod copies;
 mod dispatch;
 mod drain;
 mod feeds;
+mod freshness;
 mod full_disks;
 mod gait;
 mod gateway;

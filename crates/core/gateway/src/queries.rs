@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 
 use tidewater_feeds::Want;
 use tidewater_types::admin::AdminAnswer;
+use tidewater_types::dag::Replicas;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
-use tidewater_types::peer::{ToExecutor, ToWorker};
-use tidewater_types::query::market::{MarketAnswer, MarketQuery};
-use tidewater_types::query::past::{PastAnswer, Span};
+use tidewater_types::peer::{Position, ToExecutor, ToWorker};
+use tidewater_types::query::market::MarketAnswer;
+use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId, UnixMillis};
+use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId};
 
 use crate::feeds::SubscriptionId;
+use crate::freshness::{Freshness, can_follow_a_confirmation, reads_sealed_blocks, reads_the_past};
 use crate::limits::{
     ANSWER_TIMEOUT_US, LOOKUPS_PER_QUERY, MAX_LOOKUPS_PER_HOLDER, MAX_PUBLIC_QUERIES, MAX_QUERIES,
     MAX_QUERIES_PER_HOLDER, QUERIES_PER_S,
@@ -25,6 +27,8 @@ use crate::{ConnectionId, Map};
 
 const QUERY_COST_US: Micros = 1_000_000 / QUERIES_PER_S;
 const QUERIES_PER_TURN: usize = 512;
+/// A holder's unanswered queries beyond so many go to the follower, if there is one, to spare the executors.
+const QUIET_QUERIES: u32 = 16;
 
 /// Who waits for an answer.
 #[derive(Clone, Copy)]
@@ -32,6 +36,15 @@ pub enum Waiter {
     Client { connection: ConnectionId, id: u32 },
     Subscription { connection: ConnectionId, id: SubscriptionId },
     Supply(Want),
+}
+
+impl Waiter {
+    pub fn connection(self) -> Option<ConnectionId> {
+        match self {
+            Self::Client { connection, .. } | Self::Subscription { connection, .. } => Some(connection),
+            Self::Supply(_) => None,
+        }
+    }
 }
 
 pub struct Question {
@@ -44,10 +57,9 @@ pub struct Question {
 
 struct Asked {
     question: Question,
-    /// The answer must show all of these.
-    seen: Seen,
-    /// And all that was committed by this time.
-    after: Option<UnixMillis>,
+    freshness: Freshness,
+    /// Those whose executors have said so.
+    cannot_confirm: Replicas,
     since_us: Micros,
     sent_to: Option<NodeId>,
     /// It is a look-up of a key that the executor no longer keeps.
@@ -73,9 +85,54 @@ impl Asked {
             // A follower may be behind an outcome that this gateway has already given.
             Query::Fate { .. } if !self.forgotten => routes.reader_for(seen, true),
             Query::Audit => routes.auditor(seen),
-            _ => routes.reader_for(seen, false),
+            _ => routes.reader_for(seen, self.freshness.prefers_an_executor),
         }
     }
+
+    /// The answer about a record may be final without a confirmation, so that is tried first.
+    fn awaits_a_confirmation(&self) -> bool {
+        self.freshness.is_unconfirmed && self.shortcut == Shortcut::Closed
+    }
+
+    /// The best executor that may be able to confirm it.
+    fn confirmer(&self, routes: &Routes) -> Option<NodeId> {
+        let first = routes.executor()?;
+        let others = routes.readers_after(first, first).map(|it| it.0);
+        std::iter::once(first).chain(others).find(|&node| self.may_be_confirmed_by(node, routes))
+    }
+
+    /// One that is cut off from all the others says nothing, but falls behind.
+    fn may_be_confirmed_by(&self, node: NodeId, routes: &Routes) -> bool {
+        matches!(node, NodeId::Executor(replica) if !self.cannot_confirm.contains(replica.index()))
+            && (routes.executor() == Some(node) || routes.height(node) >= self.freshness.seen.newest)
+    }
+
+    /// Where it goes next, if any node is fit, and what that is asked for.
+    fn next_step(&mut self, routes: &Routes) -> Option<(NodeId, Step)> {
+        let (Freshness { seen, after, is_unconfirmed, .. }, query) = (self.freshness, &self.question.query);
+        if self.awaits_a_confirmation() {
+            return match self.route(&Seen::NOTHING, routes) {
+                Some(node) if self.may_be_confirmed_by(node, routes) && can_follow_a_confirmation(query) => {
+                    Some((node, Step::ConfirmAndQuery))
+                }
+                _ => Some((self.confirmer(routes)?, Step::Confirm)),
+            };
+        }
+        let is_recent = |node: &NodeId| {
+            routes.time(*node, reads_sealed_blocks(query)).is_none_or(|time| Some(time) > after)
+        };
+        let mut node = self.route(&seen, routes).filter(is_recent).filter(|_| !is_unconfirmed);
+        if node.is_none() && self.shortcut != Shortcut::Closed {
+            (node, self.shortcut) = (self.route(&Seen::NOTHING, routes), Shortcut::Taken);
+        }
+        Some((node?, Step::Query))
+    }
+}
+
+enum Step {
+    Confirm,
+    ConfirmAndQuery,
+    Query,
 }
 
 /// A query about a record goes once to a node that may be behind its client, whose answer stands if it is final.
@@ -126,23 +183,6 @@ pub struct Queries {
 
 fn is_lookup(query: &Query) -> bool {
     matches!(query, Query::Fate { .. })
-}
-
-/// Whether it reads the past up to now, to which the open block does not belong yet. A page that goes back from a cursor is
-/// part of a read that has waited already.
-pub fn reads_sealed_blocks(query: &Query) -> bool {
-    let goes_back = |span: Span| span.newest_first && span.after.is_some();
-    reads_the_past(query) && !matches!(query, Query::Past(it) if it.span().is_some_and(goes_back))
-}
-
-fn reads_the_past(query: &Query) -> bool {
-    match query {
-        Query::Past(it) if it.is_for_certificates() => false,
-        Query::Market(
-            MarketQuery::Tickers { .. } | MarketQuery::FullTickers { .. } | MarketQuery::Depth { .. },
-        ) => false,
-        query => matches!(query, Query::Fills { .. } | Query::Market(_) | Query::Past(_)),
-    }
 }
 
 /// Whether `answer` may show cancels and post-only orders of the block that its node has open.
@@ -222,32 +262,24 @@ impl Queries {
         allowed
     }
 
-    pub fn ask(&mut self, now_us: Micros, question: Question) {
-        self.ask_after(now_us, question, Seen::default());
+    /// The id that the next query will have.
+    pub fn next_id(&self) -> u64 {
+        self.next_id
     }
 
     /// Returns its id.
-    pub fn ask_after(&mut self, now_us: Micros, question: Question, seen: Seen) -> u64 {
-        self.ask_as_of(now_us, question, seen, None)
-    }
-
-    pub fn ask_as_of(
-        &mut self,
-        now_us: Micros,
-        question: Question,
-        seen: Seen,
-        after: Option<UnixMillis>,
-    ) -> u64 {
+    pub fn ask(&mut self, now_us: Micros, question: Question, mut freshness: Freshness) -> u64 {
         if let Some(count) = self.in_flight(&question) {
             *count += 1;
+            freshness.prefers_an_executor &= *count <= QUIET_QUERIES;
         }
         self.asked.insert(
             self.next_id,
             Asked {
                 shortcut: if question.query.is_about_a_record() { Shortcut::Open } else { Shortcut::Closed },
                 question,
-                seen,
-                after,
+                freshness,
+                cannot_confirm: Replicas::NONE,
                 since_us: now_us,
                 sent_to: None,
                 forgotten: false,
@@ -290,6 +322,32 @@ impl Queries {
     /// Whether `id` is waiting for an answer from `node`.
     pub fn is_with(&self, id: u64, node: NodeId) -> bool {
         self.asked.get(&id).is_some_and(|asked| asked.sent_to == Some(node))
+    }
+
+    /// Takes `node`'s word that it has confirmed `id`, and returns who asked.
+    pub fn confirm(&mut self, id: u64, node: NodeId, position: Position) -> Option<Waiter> {
+        let asked = self.asked.get_mut(&id).filter(|asked| asked.awaits_a_confirmation())?;
+        asked.freshness.confirm(&asked.question.query, node, position);
+        Some(asked.question.waiter)
+    }
+
+    /// Makes [`Self::poll`] send `id` on, now that it has been confirmed.
+    pub fn send_on(&mut self, id: u64) {
+        self.asked.entry(id).and_modify(|asked| asked.sent_to = None);
+        self.route_from = self.route_from.min(id);
+    }
+
+    /// `node` cannot confirm `id`, so [`Self::poll`] will ask another.
+    pub fn confirm_elsewhere(&mut self, id: u64, node: NodeId) {
+        if let (Some(asked), NodeId::Executor(replica)) = (self.asked.get_mut(&id), node) {
+            asked.cannot_confirm = asked.cannot_confirm | Replicas::of(replica.index());
+            self.send_on(id);
+        }
+    }
+
+    /// Those that cannot be answered without a quorum.
+    pub fn unconfirmed(&self) -> Vec<u64> {
+        self.asked.iter().filter(|(_, asked)| asked.awaits_a_confirmation()).map(|(&id, _)| id).collect()
     }
 
     /// Makes [`Self::poll`] send the look-up `id` to the follower, which may keep more history.
@@ -395,7 +453,7 @@ impl Queries {
 
     /// What each query's answer must show.
     pub fn seen(&mut self) -> impl Iterator<Item = &mut Seen> {
-        self.asked.values_mut().map(|asked| &mut asked.seen)
+        self.asked.values_mut().map(|asked| &mut asked.freshness.seen)
     }
 
     /// Some node has sealed a block, and may now be able to answer the queries that wait.
@@ -413,37 +471,22 @@ impl Queries {
             if asked.sent_to.is_some() {
                 continue;
             }
-            let is_sealed = reads_sealed_blocks(&asked.question.query);
-            let is_recent =
-                |node: &NodeId| routes.time(*node, is_sealed).is_none_or(|time| Some(time) > asked.after);
-            asked.sent_to = asked.route(&asked.seen, routes).filter(is_recent);
-            if asked.sent_to.is_none() && asked.shortcut != Shortcut::Closed {
-                (asked.sent_to, asked.shortcut) = (asked.route(&Seen::default(), routes), Shortcut::Taken);
-            }
-            let Question { waiter, asker, holder, generation, query } = &asked.question;
-            asked.sent_to.take_if(|node| !asked.losses.may_go_to(*node, routes));
-            match asked.sent_to {
-                Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),
-                Some(node) => {
-                    let asker = Identity { sender: *asker, holder: *holder };
-                    let connection = match *waiter {
-                        Waiter::Client { connection, .. } | Waiter::Subscription { connection, .. } => {
-                            connection.0
-                        }
-                        Waiter::Supply(_) => 0,
-                    };
-                    out.send(
-                        node,
-                        ToExecutor::Query {
-                            id,
-                            asker,
-                            generation: *generation,
-                            connection,
-                            query: query.clone(),
-                        },
-                    );
+            let step = asked.next_step(routes).filter(|(node, _)| asked.losses.may_go_to(*node, routes));
+            let Some((node, step)) = step else {
+                self.stuck_from = Some(self.stuck_from.map_or(id, |first| first.min(id)));
+                continue;
+            };
+            asked.sent_to = Some(node);
+            let Question { waiter, asker, holder, generation, ref query } = asked.question;
+            let (asker, query) = (Identity { sender: asker, holder }, query.clone());
+            let connection = waiter.connection().map_or(0, |connection| connection.0);
+            match step {
+                _ if matches!(node, NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder }),
+                Step::Confirm => out.send(node, ToExecutor::Confirm { id }),
+                Step::ConfirmAndQuery => {
+                    out.send(node, ToExecutor::ConfirmAndQuery { id, asker, generation, connection, query })
                 }
-                None => self.stuck_from = Some(self.stuck_from.map_or(id, |first| first.min(id))),
+                Step::Query => out.send(node, ToExecutor::Query { id, asker, generation, connection, query }),
             }
         }
         self.route_from = self.next_id;

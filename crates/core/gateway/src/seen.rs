@@ -1,6 +1,7 @@
 //! Read your writes. A connection's outcomes come from whichever executor is first, often before their block
 //! is sealed. Its queries must go to a node that has run them all.
 
+use tidewater_types::peer::Position;
 use tidewater_types::{Height, NodeId};
 
 /// The outcomes that one connection has been given.
@@ -13,6 +14,17 @@ pub struct Seen {
 }
 
 impl Seen {
+    pub const NOTHING: Self = Self { newest: Height(0), source: None, elsewhere: Height(0) };
+
+    /// All that `node` had run at `position`.
+    pub fn at(node: NodeId, Position { sealed, is_in_next_block }: Position) -> Self {
+        let mut seen = Self::NOTHING.and_block(sealed);
+        if is_in_next_block {
+            seen.note(node, Height(sealed.0 + 1));
+        }
+        seen
+    }
+
     #[inline]
     pub fn note(&mut self, source: NodeId, height: Height) {
         if self.source.replace(source) != Some(source) {

@@ -53,8 +53,14 @@ pub struct Session {
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
     pub can_move: bool,
     pub seen: Seen,
+    /// The newest whole block among those.
+    pub sealed: Height,
     /// By the venue's clock.
     pub opened: UnixMillis,
+    /// The first query to be asked after it opened, until that or a later one has been confirmed.
+    pub unconfirmed_from: Option<u64>,
+    /// It asks for one confirmation ahead of several queries, so those need none.
+    pub confirms_itself: bool,
     pub heard_us: Micros,
     check_at_us: Micros,
     /// When it will have paid for all that it has asked without a login. 0 if it has asked nothing so.
@@ -118,7 +124,10 @@ impl Sessions {
             wants_details: false,
             can_move: false,
             seen: Seen::default(),
+            sealed: Height(0),
             opened: 0,
+            unconfirmed_from: None,
+            confirms_itself: false,
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
             public_paid_at_us: 0,

@@ -76,6 +76,7 @@ mod pacer;
 mod peers;
 mod primary;
 mod pruning;
+mod read_index;
 mod report;
 mod resharding;
 mod salvage;

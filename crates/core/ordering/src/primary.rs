@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_dag::quorum::Ballot;
 use tidewater_policy::followed_clock::FollowedClock;
 use tidewater_policy::planted::Bug;
 use tidewater_types::clock::Reading;
@@ -28,6 +29,7 @@ use crate::feed::Feed;
 use crate::leader::Leader;
 use crate::peers::Heard;
 use crate::pruning::Pruning;
+use crate::read_index::{self, ReadIndex};
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
 use crate::stand_in::{self, StandIn};
@@ -64,6 +66,7 @@ pub struct Primary {
     sealed_us: BTreeMap<Height, Micros>,
     stand_in: StandIn,
     timing: Timing,
+    read_index: ReadIndex,
     progress_due_us: Micros,
     /// As the workers were last told.
     is_cut_off: bool,
@@ -107,6 +110,7 @@ impl Primary {
             sealed_us: BTreeMap::new(),
             stand_in: StandIn::default(),
             timing: Timing::default(),
+            read_index: ReadIndex::default(),
             progress_due_us: 0,
             is_cut_off: false,
             dialled: false,
@@ -218,6 +222,21 @@ impl Primary {
                 stand_in::keep(batches, &mut self.view, out)
             }
             (NodeId::Executor(_), ToPrimary::Ahead(anchor)) => self.salvage.note_snapshot(anchor),
+            (NodeId::Executor(_), ToPrimary::NeedReadIndex { round }) => {
+                self.read_index.ask(round, &self.view, out)
+            }
+            (NodeId::Primary(_), ToPrimary::NeedBallot { asker, round }) => {
+                out.send(from, read_index::answer(asker, round, &self.view))
+            }
+            (
+                NodeId::Primary(replica),
+                ToPrimary::Ballot { asker, round, incarnation, standing, term, vote },
+            ) => {
+                // Another run of this replica counted its own rounds.
+                if asker == self.view.incarnation {
+                    self.read_index.hear(replica, round, Ballot { incarnation, standing, term, vote });
+                }
+            }
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (
                 NodeId::Executor(_),
@@ -514,6 +533,9 @@ impl Machine for Primary {
             if let ToExecutor::Committed { anchors, waits, .. } = &mut message {
                 *waits = self.timing.waits(now_us, self.view.me, anchors);
             }
+            out.send(NodeId::Executor(self.view.me), message);
+        }
+        if let Some(message) = self.read_index.poll(&self.view) {
             out.send(NodeId::Executor(self.view.me), message);
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::login::LinkTerms;
 use tidewater_types::seal::Rules;
-use tidewater_types::{Entry, Height, Micros, PublicKey};
+use tidewater_types::{Entry, Height, Micros, PublicKey, SenderId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// Requests of one connection that may wait for the gateway's thread.
@@ -54,6 +54,13 @@ pub enum Event {
     Internal,
     /// Another client shares this connection from now on, so later queries must reflect what has run elsewhere.
     Joined,
+    /// Its reads of accounts need no confirmations of their own, since a `Confirm` comes ahead of each group of them.
+    ConfirmsItself,
+    /// Answered as a query for the newest header. Later queries then reflect all that had run anywhere when this came.
+    Confirm {
+        id: u32,
+        asker: SenderId,
+    },
     /// The replies are taken as they come, whatever any client reads. So a large one must not turn queries away.
     KeepsUp,
     /// A `Submit` for a link, with what else its client signed.
@@ -149,6 +156,16 @@ impl Requests {
     /// See [`Event::Joined`].
     pub async fn join(&self) -> Result<(), Stopped> {
         self.push(Event::Joined).await
+    }
+
+    /// See [`Event::ConfirmsItself`].
+    pub async fn confirm_itself(&self) -> Result<(), Stopped> {
+        self.push(Event::ConfirmsItself).await
+    }
+
+    /// See [`Event::Confirm`].
+    pub async fn confirm(&self, id: u32, asker: SenderId) -> Result<(), Stopped> {
+        self.push(Event::Confirm { id, asker }).await
     }
 
     /// See [`Event::KeepsUp`]. The caller must limit its own queries, and subscribe to nothing.

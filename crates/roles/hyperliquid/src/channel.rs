@@ -177,6 +177,7 @@ impl Channel {
         let Connected { requests, replies, identity, time, .. } = connect(bridge, link).await?;
         if link.is_some() {
             requests.keep_up().await.map_err(|_| Failure::unavailable())?;
+            requests.confirm_itself().await.map_err(|_| Failure::unavailable())?;
         }
         let shared = Shared {
             waiting: Some(HashMap::new()),
@@ -275,11 +276,21 @@ impl Channel {
     }
 
     pub async fn query(&self, query: Query) -> Result<Answer> {
+        self.ask(|id| self.requests.send(Request::Query { id, asker: self.identity.sender, query })).await
+    }
+
+    /// Makes later queries reflect every outcome that any client has been given, at any gateway. A request that reads an
+    /// account begins with this, however many queries it then makes.
+    pub async fn confirm(&self) -> Result<()> {
+        self.patiently(|| self.ask(|id| self.requests.confirm(id, self.identity.sender))).await.map(drop)
+    }
+
+    async fn ask<F: Future<Output = Result<(), Stopped>>>(
+        &self,
+        send: impl FnOnce(u32) -> F,
+    ) -> Result<Answer> {
         let _turn = timeout(ANSWER_TIME, self.queries.acquire()).await.map_err(|_| QueryError::Busy)?;
-        match self
-            .call(|id| self.requests.send(Request::Query { id, asker: self.identity.sender, query }))
-            .await
-        {
+        match self.call(send).await {
             Ok(Some((Reply::Answer { answer: Answer::Error(error), .. }, _))) => Err(error.into()),
             Ok(Some((Reply::Answer { answer, .. }, _))) => Ok(answer),
             _ => Err(Failure::unavailable()),
@@ -372,13 +383,17 @@ impl Channel {
 
     /// For a query of the past, whose index may be a little behind the newest block.
     pub async fn query_patiently(&self, query: Query) -> Result<Answer> {
+        self.patiently(|| self.query(query.clone())).await
+    }
+
+    async fn patiently<F: Future<Output = Result<Answer>>>(&self, ask: impl Fn() -> F) -> Result<Answer> {
         for wait_ms in self.waits_ms() {
-            match self.query(query.clone()).await {
+            match ask().await {
                 Err(failure) if failure.status == StatusCode::TOO_MANY_REQUESTS => {}
                 answer => return answer,
             }
             tokio::time::sleep(Duration::from_millis(wait_ms)).await;
         }
-        self.query(query).await
+        ask().await
     }
 }

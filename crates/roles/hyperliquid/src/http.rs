@@ -12,6 +12,7 @@ use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use tidewater_api::{Closing, Place, limits};
+use tidewater_types::seal::Rules;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -143,6 +144,9 @@ impl Caller {
             let why =
                 format!("accounts are private at this venue: this URL shows only {}", link.token.wallet);
             return Err(Failure::new(StatusCode::FORBIDDEN, why));
+        }
+        if self.service.bridge.rules() >= Rules::V6 {
+            link.channel.confirm().await?;
         }
         Ok(Account { service: self.service.clone(), link })
     }

@@ -37,10 +37,12 @@ impl Guard {
             }
             // A worker looks at who sent each of its other messages.
             Message::Worker(_) => true,
-            Message::Executor(ToExecutor::Query { id, asker, query, .. })
-                if !is_private
-                    && asker.sender.is_privileged()
-                    && !matches!(query, Query::Block { .. } | Query::Header { .. }) =>
+            Message::Executor(
+                ToExecutor::Query { id, asker, query, .. }
+                | ToExecutor::ConfirmAndQuery { id, asker, query, .. },
+            ) if !is_private
+                && asker.sender.is_privileged()
+                && !matches!(query, Query::Block { .. } | Query::Header { .. }) =>
             {
                 out.send(from, ToGateway::Answer { id: *id, answer: Answer::Error(QueryError::Forbidden) });
                 false
@@ -90,10 +92,13 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Probe { .. }
         | E::Recheck(_)
         | E::Query { .. }
+        | E::Confirm { .. }
+        | E::ConfirmAndQuery { .. }
         | E::StreamBlocks(_)
         | E::Follow(_)
         | E::BlocksTaken(_) => true,
         E::Committed { .. }
+        | E::ReadIndex { .. }
         | E::NeedSnapshot { .. }
         | E::StoreSnapshot { .. }
         | E::InputAwaited(_)
@@ -137,5 +142,15 @@ mod tests {
                 guard.admit(NodeId::Gateway(GatewayId(0)), &mut query.into(), &mut Outbox::default())
             });
         assert_eq!((admitted, guard.violations), ([true, true, false], 1));
+    }
+
+    #[test]
+    fn a_public_gateway_reads_no_more_by_asking_for_a_confirmation() {
+        let mut guard = Guard { private: Vec::new(), violations: 0 };
+        let (asker, generation) =
+            (Identity { sender: SenderId::OPERATOR, holder: HolderId(0) }, Generation::ENDLESS);
+        let query =
+            ToExecutor::ConfirmAndQuery { id: 1, asker, generation, connection: 0, query: Query::Audit };
+        assert!(!guard.admit(NodeId::Gateway(GatewayId(0)), &mut query.into(), &mut Outbox::default()));
     }
 }

@@ -19,7 +19,8 @@
 //!
 //! 1. Start seven replicas, three or four gateways and sometimes a follower or relays, and set up markets and accounts.
 //! 2. Trade while the faults strike. Clients retry, fail over as the SDKs do, reuse keys, cancel orders that are
-//!    still on their way, revoke agents and get liquidated. Subscribers come and go, and relays fail.
+//!    still on their way, revoke agents and get liquidated. Subscribers come and go, and relays fail. In three seeds of
+//!    seven, accounts are read at every gateway, and each read must show the outcomes that were given before it.
 //! 3. Heal. Every node must catch up, and a new message must run through every gateway and shard. Some
 //!    ambushes are then followed by a second, on the cold start, and by this step again.
 //! 4. Move the clocks past every key's deadline, then look keys up and send them again.
@@ -47,7 +48,7 @@
 //! | 16 | ambush | A chain aimed at a weak point, such as wiping the one replica that two quorums share | Safety, and progress after healing |
 //! | 22 | storm | A random mix of all below | Safety, and progress after healing |
 //!
-//! *Service* means that a new cancel runs through every gateway that is not itself struck, on every shard,
+//! *Service* means that a new cancel runs through every gateway that is not itself struck, on every shard, and that a read is answered there,
 //! while the faults still stand. With every link or disk up to 300 ms slower the leader must keep its term,
 //! and if it is killed the cancels must run within 5 s.
 //!
@@ -107,7 +108,7 @@ pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time, time_beside_a_limper};
 pub use story::{
     change_shards_in_an_overload_between_continents, describe, restart_between_continents, run, run_ambush,
-    run_with_refusals, run_with_usual_loss,
+    run_ambush_with_readers, run_with_refusals, run_with_usual_loss,
 };
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

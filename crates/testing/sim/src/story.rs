@@ -78,7 +78,7 @@ pub fn run(seed: u64) -> Outcome {
     let profile = Profile::of(seed);
     // No service is promised to a holder that is refused, and the checker would not know that these are.
     refuse_at_random(if seed % 3 == 1 && !profile.judges_service() { REFUSE_ONE_IN } else { 0 });
-    let outcome = tell(seed, profile, None);
+    let outcome = tell_with(seed, profile, None, (3..6).contains(&(seed % 7)));
     refuse_at_random(0);
     outcome
 }
@@ -107,13 +107,21 @@ pub fn describe(seed: u64) -> String {
 
 /// Runs this ambush and no other. The seed decides the rest.
 pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
-    let profile = match ambush {
+    tell(seed, profile_of(ambush), Some(ambush))
+}
+
+/// The same while clients read their accounts, as they do in three seeds of seven.
+pub fn run_ambush_with_readers(ambush: Ambush, seed: u64) -> Outcome {
+    tell_with(seed, profile_of(ambush), Some(ambush), true)
+}
+
+fn profile_of(ambush: Ambush) -> Profile {
+    match ambush {
         Ambush::ChangeShards => Profile::Calm,
         Ambush::HearLate | Ambush::LagAHome | Ambush::RestartEverything => Profile::Mild,
         Ambush::SlowTheDisks | Ambush::SlowTheDisksAndKill | Ambush::SlowTheLinks => Profile::Sick,
         _ => Profile::Ambush,
-    };
-    tell(seed, profile, Some(ambush))
+    }
 }
 
 /// Restarts everything on `global`.
@@ -141,8 +149,13 @@ fn draw(seed: u64, profile: Profile) -> (Scenario, Random) {
 }
 
 fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
+    tell_with(seed, profile, ambush, false)
+}
+
+fn tell_with(seed: u64, profile: Profile, ambush: Option<Ambush>, has_readers: bool) -> Outcome {
     let (scenario, random) = draw_all(seed, profile, ambush);
     let mut story = Story::new(&scenario, random);
+    story.world.clients.readers.is_on = has_readers;
     let failure = story.play(ambush).err();
     story.judge(failure)
 }
@@ -467,6 +480,10 @@ impl<'a> Story<'a> {
         coverage.add("payments approved", witness.approvals.count);
         coverage.add("dead-man switches fired", witness.switch.times_fired);
         coverage.add("clients' switches fired", witness.switch.times_fired_apart);
+        coverage.add("reads checked", clients.readers.checked);
+        coverage.add("reads refused", clients.readers.refused);
+        // A restore or a forced start undoes outcomes.
+        let failure = clients.readers.breach.filter(|_| last_block.height.epoch().0 == 0).or(failure);
         let check = || {
             let (headers, blocks) = witness.finish()?;
             tidewater_check::check(&History {

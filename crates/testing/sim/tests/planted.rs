@@ -20,13 +20,14 @@
 //! | `TrustTheClocksInReach` | The venue's clock runs ahead |
 //! | `KeepRefusedKeys`, `SealWithoutWatermarks` | `late` |
 //! | `RefuseByKey`, `RefuseWhatIsInDoubt`, `RunWhatWasRefused` | `refused_but_executed` |
+//! | `ReadOnOldBallots`, `ReadWithAnyFour` | A stale read |
 //! | `RunWhatTheLeanPathRefused` | `diverged` |
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use tidewater_policy::planted::{Bug, refuse_at_random};
-use tidewater_sim::{Ambush, run_ambush};
+use tidewater_sim::{Ambush, run_ambush, run_ambush_with_readers};
 
 /// Each ambush catches its bug in a good part of its seeds, so no reshuffling of them hides one.
 const SEEDS: u64 = 48;
@@ -46,6 +47,8 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::NameLaterIncarnations => (Ambush::FreezeAfterAColdStart, "forked"),
         Bug::PresumeTheSeventhDead => (Ambush::HideTheOnlyGoodDisk, "forked"),
         Bug::PruneWithoutSnapshots => (Ambush::LoseWhatNoSnapshotCovers, "no progress"),
+        Bug::ReadOnOldBallots => (Ambush::LeaveOneWitness, "stale read"),
+        Bug::ReadWithAnyFour => (Ambush::HideTheOnlyGoodDisk, "stale read"),
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
         Bug::RefuseByKey => (Ambush::SlowTheLinksIntoLumps, "refused_but_executed"),
         Bug::RunWhatTheLeanPathRefused => (Ambush::CutOffAGateway, "diverged"),
@@ -72,7 +75,9 @@ fn failure(bug: Bug, seed: u64, is_planted: bool) -> Option<String> {
         ) {
             refuse_at_random(2);
         }
-        run_ambush(trap(bug).0, seed).failure
+        let (ambush, words) = trap(bug);
+        if words == "stale read" { run_ambush_with_readers(ambush, seed) } else { run_ambush(ambush, seed) }
+            .failure
     });
     run.join().unwrap_or_else(|_| Some("panicked".into()))
 }

@@ -39,7 +39,9 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "payments approved",
         "power cuts",
         "random refusals",
+        "reads checked",
         "reads of the store",
+        "reads refused",
         "replicas destroyed",
         "replicas struck",
         "runs with usual loss",
@@ -144,6 +146,14 @@ fn a_venue_that_eases_a_lead_of_an_hour_trades_on_and_closes_its_books() {
 #[test]
 fn a_quorum_that_meets_only_at_a_hub_serves() {
     assert_all_pass(0..12, |seed| run_ambush(Ambush::LeaveOnlyAHub, seed));
+}
+
+#[test]
+fn reads_are_served_by_a_hub_and_by_the_last_four() {
+    assert_all_pass(0..12, |seed| {
+        let ambush = if seed < 8 { Ambush::LeaveOnlyAHub } else { Ambush::RestartAmongFour };
+        tidewater_sim::run_ambush_with_readers(ambush, seed)
+    });
 }
 
 #[test]

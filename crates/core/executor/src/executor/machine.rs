@@ -7,6 +7,7 @@ use tidewater_types::query::Query;
 use tidewater_types::{Key, Micros, NodeId, SenderId};
 
 use super::Executor;
+use crate::serve::Read;
 
 /// A follower that is further behind starts from a snapshot, and then fetches the pieces that it lacks.
 const MOST_BLOCKS_TO_REPLAY: u64 = 4_096;
@@ -85,6 +86,18 @@ impl Machine for Executor {
                     self.requests.queries.push(now.mono_us, question, out);
                 }
             }
+            ToExecutor::Confirm { id } => {
+                self.confirmations.push(now.mono_us, Read { gateway: from, id, question: None }, out)
+            }
+            ToExecutor::ConfirmAndQuery { id, asker, generation, connection, query } => {
+                let until_us = now.mono_us + ANSWER_TIMEOUT_US;
+                let question =
+                    Some(Question { gateway: from, id, asker, generation, connection, query, until_us });
+                self.confirmations.push(now.mono_us, Read { gateway: from, id, question }, out);
+            }
+            ToExecutor::ReadIndex { round, index } if matches!(from, NodeId::Primary(_)) => {
+                self.confirmations.note_read_index(round, index)
+            }
             ToExecutor::StreamBlocks(height) => self.block_streams.set(from, height),
             ToExecutor::StreamReplays(height) => {
                 // A follower acknowledges nothing from an upstream that it has left.
@@ -141,6 +154,7 @@ impl Machine for Executor {
         } else {
             self.links.remove(&peer);
             self.requests.forget(peer);
+            self.confirmations.forget(peer);
             self.block_streams.forget(peer);
             self.replay_streams.forget(peer);
             if let NodeId::Gateway(gateway) = peer {
@@ -202,6 +216,7 @@ impl Machine for Executor {
             ("executed_total", self.executed),
             ("duplicates_total", self.duplicates),
             ("queries_total", self.requests.queries.answered),
+            ("read_confirmations_total", self.confirmations.rounds),
         ] {
             status.add(name, &[], value as f64);
         }

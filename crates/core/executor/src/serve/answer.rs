@@ -5,6 +5,7 @@ use tidewater_engine::Engine;
 use tidewater_policy::allowance::Allowance;
 use tidewater_types::admin::AdminQuery;
 use tidewater_types::block::Block;
+use tidewater_types::peer::Position;
 use tidewater_types::query::past::{PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Micros, SenderId, panics};
@@ -19,6 +20,8 @@ pub struct Reader<'a> {
     pub engine: &'a Engine,
     pub blocks: &'a Recent<Block>,
     pub now_us: Micros,
+    /// Where the engine is, once every gateway can be told that.
+    pub position: Option<Position>,
 }
 
 impl Reader<'_> {

@@ -13,6 +13,7 @@ use tidewater_archivist::{Errand, Question, Queue};
 use tidewater_policy::allowance::{Allowance, BURST_US};
 use tidewater_policy::turns::Turns;
 use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToGateway;
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId, SenderId};
@@ -105,9 +106,12 @@ impl Queries {
             true => Some(Answer::Error(QueryError::Forbidden)),
             false => reader.answer(sender, &question.query, common),
         };
-        match answer {
-            Some(answer) => question.answer(answer, out),
-            None => {
+        match (answer, reader.position) {
+            (Some(answer), Some(position)) if matches!(question.gateway, NodeId::Gateway(_)) => {
+                out.send(question.gateway, ToGateway::View { id: question.id, answer, position })
+            }
+            (Some(answer), _) => question.answer(answer, out),
+            (None, _) => {
                 let fate = reader.known_fate(sender, &question.query);
                 archivist.ask(Errand::Query(question, fate), out);
             }

@@ -466,6 +466,10 @@ impl World {
                 self.node(to).machine.handle_message(now, from, message, &mut out);
                 self.route(to, out);
             }
+            // The simulator's readers check the position.
+            Message::Gateway(ToGateway::View { id, answer, .. }) => {
+                self.inbox.push((from, ToGateway::Answer { id, answer }))
+            }
             Message::Gateway(message) => self.inbox.push((from, message)),
             Message::Primary(ToPrimary::Follow { after }) => self.node(from).followed = Some(after),
             Message::Primary(ToPrimary::Executed { index, snapshot, disk_low, .. }) => {

@@ -23,9 +23,11 @@ use tidewater_types::client::{Reply, Topic};
 use tidewater_types::login::Generation;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::query::{Answer, QueryError};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Height, MarketId, Micros, NodeId, SenderId};
 
+use crate::freshness::Freshness;
 use crate::jobs::Work;
 use crate::limits::{
     CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION,
@@ -269,7 +271,11 @@ impl Feeds {
         for want in self.supply.ask(cx.now.mono_us, is_the_relays, out) {
             let (Identity { sender: asker, holder }, query) = want.query();
             let (waiter, generation) = (Waiter::Supply(want), Generation::ENDLESS);
-            cx.queries.ask(cx.now.mono_us, Question { waiter, asker, holder, generation, query });
+            cx.queries.ask(
+                cx.now.mono_us,
+                Question { waiter, asker, holder, generation, query },
+                Freshness::default(),
+            );
         }
         cx.jobs.extend(self.supply.jobs().map(|body| Job(Work::Index(body))));
     }
@@ -453,8 +459,12 @@ fn check(
     // A refusal is final, so it must not come from a node that has yet to run what the client may have heard of.
     let seen =
         cx.sessions.get(connection).map(|it| it.seen).unwrap_or_default().and_block(cx.venue.published());
+    // A feed of an account opens with a read of it. Later checks only follow the blocks.
+    let is_a_read = subscription.query.is_none() && !query.is_public() && cx.venue.rules >= Rules::V6;
+    let freshness =
+        if is_a_read { Freshness::unconfirmed(cx.venue) } else { Freshness { seen, ..Freshness::default() } };
     let question =
         Question { waiter: Waiter::Subscription { connection, id }, asker, holder, generation, query };
-    subscription.query = Some(cx.queries.ask_after(cx.now.mono_us, question, seen));
+    subscription.query = Some(cx.queries.ask(cx.now.mono_us, question, freshness));
     true
 }

@@ -7,7 +7,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::client::Reply;
 use tidewater_types::detail::Detail;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
+use tidewater_types::peer::{Decline, Message, Notice, Position, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Fate, Height, Key, Micros, NodeId, Refusal, SenderId, UnixMillis};
@@ -16,6 +16,7 @@ use super::Gateway;
 use crate::copies::Word;
 use crate::pending::Ticket;
 use crate::queries::{Question, Waiter, is_final, shows_open_block};
+use crate::seen::Seen;
 
 /// The longest time between two polls, and so the grain of every timeout.
 const TICK_US: Micros = 5_000;
@@ -31,7 +32,35 @@ impl Gateway {
         self.feeds.supply = Supply::new(relays, &Timers::of(layout));
     }
 
-    fn answer(&mut self, now: Now, id: u64, answer: Answer) {
+    fn fail(&mut self, now: Now, id: u64, error: QueryError) {
+        self.answer(now, id, Answer::Error(error), None);
+    }
+
+    /// Takes `from`'s word that it has confirmed a query. Says whether that was waiting for it.
+    fn confirmed(&mut self, from: NodeId, id: u64, position: Position) -> bool {
+        let Some(waiter) = self.queries.confirm(id, from, position) else { return false };
+        if let Some(session) = waiter.connection().and_then(|connection| self.sessions.get(connection))
+            && (session.unconfirmed_from.take_if(|first| *first <= id).is_some() || session.confirms_itself)
+        {
+            session.sealed = session.sealed.max(position.sealed);
+            session.seen.include(Seen::at(from, position));
+        }
+        true
+    }
+
+    /// Takes the answer of the node that a query is with. That may have said what its `position` was.
+    fn answered(&mut self, now: Now, from: NodeId, id: u64, answer: Answer, position: Option<Position>) {
+        position.inspect(|&position| _ = self.confirmed(from, id, position));
+        match answer {
+            Answer::Fate(Fate::TooOld) if self.routes.archive(from).is_some() => self.queries.refer(id),
+            Answer::Error(QueryError::Unavailable) if self.queries.pass_on(id, from, &self.routes) => {}
+            _ if self.queries.seek_better(id, from, &answer, &self.routes) => {}
+            Answer::Error(QueryError::FAILED_BETWEEN_NODES) => self.fail(now, id, QueryError::Failed),
+            _ => self.answer(now, id, answer, position),
+        }
+    }
+
+    fn answer(&mut self, now: Now, id: u64, answer: Answer, position: Option<Position>) {
         let answer = self.queries.best(id, answer, &self.routes);
         let Some((Question { waiter, query, .. }, source)) = self.queries.take(id) else { return };
         let is_current = match source.and_then(|node| Some(self.routes.executors_of(node)?.time(node))) {
@@ -48,11 +77,12 @@ impl Gateway {
         | (Waiter::Subscription { connection, .. }, Answer::Margin(_)) = (waiter, &answer)
             && let Some(height) = source.and_then(|node| Some(self.routes.executors_of(node)?.height(node)))
         {
-            self.catch_up(connection, height);
+            let position = position.unwrap_or(Position { sealed: height, is_in_next_block: true });
+            self.catch_up(connection, position.sealed);
             if let Some((session, node)) = self.sessions.get(connection).zip(source)
                 && shows_open_block(&query, &answer)
             {
-                session.seen.note(node, Height(height.0 + 1));
+                session.seen.include(Seen::at(node, position));
             }
         }
         let (feeds, mut cx) = self.feeds(now);
@@ -121,7 +151,8 @@ impl Gateway {
             self.moved(change.left, change.joined);
         }
 
-        let change = self.routes.executors.review(now_us, published, starved, out);
+        let dials_more = starved || now_us < self.seeks_executors_until_us;
+        let change = self.routes.executors.review(now_us, published, dials_more, out);
         if let Some(executor) = change.left {
             out.send(executor, ToExecutor::Attach(false));
         }
@@ -265,21 +296,23 @@ impl Machine for Gateway {
             ToGateway::Rations(rations) => {
                 rations.into_iter().for_each(|ration| self.copies.shedder.renew(now.mono_us, ration))
             }
-            ToGateway::Usage { id, usage } => self.answer(now, id, self.queries.answer_from(id, usage)),
-            ToGateway::Answer { id, .. } if !self.queries.is_with(id, from) => {}
-            ToGateway::Answer { id, answer: Answer::Fate(Fate::TooOld) }
-                if self.routes.archive(from).is_some() =>
-            {
-                self.queries.refer(id)
+            ToGateway::Usage { id, usage } => self.answer(now, id, self.queries.answer_from(id, usage), None),
+            ToGateway::Answer { id, .. }
+            | ToGateway::View { id, .. }
+            | ToGateway::Confirmed { id, .. }
+            | ToGateway::Unconfirmed { id }
+                if !self.queries.is_with(id, from) => {}
+            ToGateway::Answer { id, answer } => self.answered(now, from, id, answer, None),
+            ToGateway::View { id, answer, position } => self.answered(now, from, id, answer, Some(position)),
+            ToGateway::Confirmed { id, position } => {
+                if self.confirmed(from, id, position) {
+                    self.queries.send_on(id);
+                }
             }
-            ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }
-                if self.queries.pass_on(id, from, &self.routes) => {}
-            ToGateway::Answer { id, ref answer }
-                if self.queries.seek_better(id, from, answer, &self.routes) => {}
-            ToGateway::Answer { id, answer: Answer::Error(QueryError::FAILED_BETWEEN_NODES) } => {
-                self.answer(now, id, Answer::Error(QueryError::Failed))
+            ToGateway::Unconfirmed { id } => {
+                self.queries.confirm_elsewhere(id, from);
+                self.seeks_executors_until_us = now.mono_us + self.venue.least_outage_us;
             }
-            ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(_) | ToGateway::Cut(..) | ToGateway::BlocksEnded { .. } => {
                 self.feeds.supply.handle_message(now.mono_us, from, message.into(), out)
             }
@@ -292,7 +325,7 @@ impl Machine for Gateway {
             self.ailments.link_down(peer);
             self.feeds.supply.link_down(peer);
             for id in self.queries.link_down(peer) {
-                self.answer(now, id, Answer::Error(QueryError::Failed));
+                self.fail(now, id, QueryError::Failed);
             }
             self.sessions.seen().chain(self.queries.seen()).for_each(|seen| seen.link_down(peer));
         }
@@ -319,7 +352,10 @@ impl Machine for Gateway {
         let copies_us = copies.poll(watermark, &mut cx, out);
 
         while let Some(id) = self.queries.overdue(now_us, self.venue.outage_us) {
-            self.answer(now, id, Answer::Error(QueryError::Unavailable));
+            self.fail(now, id, QueryError::Unavailable);
+        }
+        if self.venue.is_out(now) {
+            self.queries.unconfirmed().into_iter().for_each(|id| self.fail(now, id, QueryError::Unavailable));
         }
         for (connection, id) in self.signatures.overdue_mints(now_us) {
             self.refuse(now, connection, id, Refusal::Unavailable);

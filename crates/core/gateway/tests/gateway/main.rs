@@ -2,6 +2,7 @@
 
 mod books;
 mod clock;
+mod confirmations;
 mod copies;
 mod failed_reads;
 mod failover;

@@ -123,6 +123,8 @@ pub struct Rig {
     pub repairing: BTreeSet<NodeId>,
     /// Nodes whose index lacks blocks for good.
     pub forgetful: BTreeSet<NodeId>,
+    /// Executors have been asked to confirm these. They do nothing until the test says.
+    pub confirming: Vec<(NodeId, u64, Option<Query>)>,
     pub submissions: Vec<(NodeId, Submission)>,
     pub gaits: Vec<tidewater_types::peer::Gait>,
     pub shed: Vec<(NodeId, Shed)>,
@@ -200,6 +202,7 @@ impl Rig {
             archived: BTreeMap::new(),
             repairing: BTreeSet::new(),
             forgetful: BTreeSet::new(),
+            confirming: Vec::new(),
             submissions: Vec::new(),
             gaits: Vec::new(),
             shed: Vec::new(),
@@ -545,12 +548,27 @@ impl Rig {
                 self.queried.push((node, query));
                 self.hear(node, ToGateway::Answer { id, answer });
             }
+            Message::Executor(ToExecutor::Confirm { id }) => self.confirming.push((node, id, None)),
+            Message::Executor(ToExecutor::ConfirmAndQuery { id, query, .. }) => {
+                self.confirming.push((node, id, Some(query)))
+            }
             Message::Executor(ToExecutor::StreamBlocks(Some(from))) => _ = self.streams.insert(node, from),
             Message::Executor(ToExecutor::StreamBlocks(None)) => _ = self.streams.remove(&node),
             Message::Executor(ToExecutor::BlocksTaken(_)) => {}
             Message::Worker(ToWorker::Gait(gait)) => self.gaits.push(gait),
             other => panic!("{node} did not expect {other:?}"),
         }
+    }
+
+    /// Confirms all that waits, by executors that may have run a part of the next block.
+    pub fn confirm(&mut self, is_in_next_block: bool) {
+        let position = peer::Position { sealed: self.height(), is_in_next_block };
+        for (node, id, query) in mem::take(&mut self.confirming) {
+            let answer = query.map(|query| self.answer(node, ALICE, &query).unwrap_or_else(Answer::Error));
+            let confirmed = ToGateway::Confirmed { id, position };
+            self.hear(node, answer.map_or(confirmed, |answer| ToGateway::View { id, answer, position }));
+        }
+        self.settle();
     }
 
     pub fn login(&self, key: &PublicKey) -> Option<Login> {

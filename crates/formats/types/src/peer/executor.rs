@@ -133,6 +133,24 @@ pub enum ToExecutor {
     /// From a gateway, ahead of a look-up, once rules 5 are required: did these attempts claim their keys? Answered at once, with
     /// [`super::ToGateway::Traced`].
     Trace(Vec<super::Trace>),
+    /// From its primary: no anchor after `index` had been committed anywhere when this round was asked for.
+    ReadIndex {
+        round: u64,
+        index: u64,
+    },
+    /// From a gateway, once rules 6 are required. Answered with [`super::ToGateway::Confirmed`], when this executor has run
+    /// all that had been committed anywhere as this came.
+    Confirm {
+        id: u64,
+    },
+    /// The same wait, and then a `Query`. It saves the gateway a round trip.
+    ConfirmAndQuery {
+        id: u64,
+        asker: Identity,
+        generation: Generation,
+        connection: u64,
+        query: Query,
+    },
 }
 
 impl ToExecutor {

@@ -92,6 +92,29 @@ pub enum ToGateway {
     /// With each `Required` of an executor that serves, and on a change: whether the venue's disks are nearly full at this block.
     DisksFull(Height, bool),
     Traced(Traced),
+    /// The answer to a [`Confirm`](super::ToExecutor::Confirm).
+    Confirmed {
+        id: u64,
+        position: Position,
+    },
+    /// This executor cannot confirm that read or query for now. Another may.
+    Unconfirmed {
+        id: u64,
+    },
+    /// Once rules 6 are required, in place of an `Answer` that was read from the present state.
+    View {
+        id: u64,
+        answer: Answer,
+        position: Position,
+    },
+}
+
+/// How far an executor or a follower has run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub sealed: Height,
+    /// It has run a part of the next block too.
+    pub is_in_next_block: bool,
 }
 
 /// An attempt of the gateway's own: its key and its serial.

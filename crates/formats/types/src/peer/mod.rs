@@ -62,7 +62,8 @@ impl Message {
                 ToGateway::Block(_)
                 | ToGateway::Cut(..)
                 | ToGateway::BlocksEnded { .. }
-                | ToGateway::Answer { .. },
+                | ToGateway::Answer { .. }
+                | ToGateway::View { .. },
             ) => true,
             _ => false,
         }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId, Tip};
-use crate::dag::Anchor;
+use crate::dag::{Anchor, AnchorId, Standing, Term};
 use crate::seal::Rules;
 use crate::vertex::Watermark;
 use crate::{Digest, Height, Incarnation, Micros, UnixMillis};
@@ -19,7 +19,7 @@ pub enum ToPrimary {
     /// From a primary that lacks the anchors after this index.
     NeedAnchors { after: u64 },
     /// A run of the sender's chain, from the index asked for or from `base`, the oldest that it keeps.
-    Anchors { term: crate::dag::Term, base: u64, committed: u64, anchors: Vec<Arc<Anchor>> },
+    Anchors { term: Term, base: u64, committed: u64, anchors: Vec<Arc<Anchor>> },
     /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them. A tip of
     /// 0 says that the worker has let go of the lane. `opened` says that it has had lanes of its own.
     /// It has dropped the batches of the anchors up to `pruned`. It is `starved` if an uncommitted anchor
@@ -64,6 +64,20 @@ pub enum ToPrimary {
     Prepared(Rules),
     /// From the executor: the answer to [`super::ToExecutor::Borrow`].
     Borrowed(Vec<Batch>),
+    /// From the executor, once rules 6 are required: reads are waiting. Rounds rise. Answered with
+    /// [`super::ToExecutor::ReadIndex`] for this round or a later one, if a quorum is in reach.
+    NeedReadIndex { round: u64 },
+    /// From a primary that needs a read index. Answered at once, with `Ballot`.
+    NeedBallot { asker: Incarnation, round: u64 },
+    /// The promise and the vote that are on the sender's disk.
+    Ballot {
+        asker: Incarnation,
+        round: u64,
+        incarnation: Incarnation,
+        standing: Standing,
+        term: Term,
+        vote: AnchorId,
+    },
 }
 
 /// The leader paces batches by their list price, of which each unit counts as the bytes of a plain order. Their real size

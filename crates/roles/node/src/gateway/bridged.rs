@@ -103,6 +103,8 @@ impl Bridged {
             Event::Vouched(public_key) => gateway.vouch(now, connection_id(id), public_key),
             Event::Internal => gateway.make_internal(connection_id(id)),
             Event::Joined => gateway.join(now, connection_id(id)),
+            Event::ConfirmsItself => gateway.leave_confirming_to(connection_id(id)),
+            Event::Confirm { id: query, asker } => gateway.confirm(now, connection_id(id), query, asker),
             Event::CatchUp(height) => gateway.catch_up(connection_id(id), height),
             Event::KeepsUp => self.open.get_mut(&id).into_iter().for_each(|it| it.keeps_up = true),
             Event::SubmittedForLink { id: copy, entry, link } => {

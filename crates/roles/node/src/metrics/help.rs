@@ -135,6 +135,7 @@ peers_with_other_settings    Linked peers whose cluster file has other settings
 process_cpu_seconds          CPU time that the process has used
 process_resident_memory_bytes  The process's resident memory
 queries                      Queries answered
+read_confirmations           Rounds in which a quorum was asked to confirm the waiting reads
 ready                        1 if the node is caught up and serving
 refused_by_engine            Copies that this worker passed on, and the engine then throttled
 refused_links                Greetings refused from replaced, removed or duplicate nodes

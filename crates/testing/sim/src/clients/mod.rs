@@ -5,6 +5,7 @@ mod audience;
 mod failover;
 mod leverage;
 pub mod operators;
+mod readers;
 pub mod switches;
 mod traders;
 
@@ -25,6 +26,7 @@ pub use traders::{Kind, Traders};
 
 use self::audience::Subscriber;
 use self::failover::Failover;
+use self::readers::Readers;
 use crate::node::EPOCH_MS;
 use crate::scenario::{Scenario, pick};
 use crate::{MS, Random};
@@ -84,6 +86,7 @@ pub struct Clients {
     /// The venue's clock runs slow, so the block that came soonest no longer tells it best.
     pub is_easing: bool,
     pub refused_at_random: u64,
+    pub readers: Readers,
     random: Random,
     desks: Vec<Desk>,
     subscribers: Vec<Subscriber>,
@@ -115,6 +118,7 @@ impl Clients {
             answer: None,
             is_easing: false,
             refused_at_random: 0,
+            readers: Readers::default(),
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
             subscribers: Subscriber::all(scenario),
@@ -165,6 +169,7 @@ impl Clients {
 
     pub fn disconnected(&mut self, at_us: Micros, gateway: GatewayId) {
         self.lose_subscriptions(gateway);
+        self.lose_reads(gateway);
         if let Some(connection) = std::mem::take(self.desk(gateway)).connection {
             self.history.record(&Event::Disconnected { connection: recorded(connection), at_us });
         }
@@ -274,6 +279,7 @@ impl Clients {
         }
         self.tend_failovers(now_us);
         self.tend_subscribers(now_us);
+        self.tend_readers(now_us);
         now_us + TICK_US
     }
 
@@ -332,6 +338,7 @@ impl Clients {
             self.intents[ticket].effect = Some(outcome.effect);
             self.intents[ticket].answered_us.get_or_insert(at_us);
             self.time_for_failover(at_us, ticket);
+            self.read_after(at_us, ticket, *outcome);
             self.highest = self.highest.max(outcome.height);
         }
         // The checker holds a random refusal to every promise but `wrongly_throttled`.
@@ -356,6 +363,7 @@ impl Clients {
 
     fn answered(&mut self, at_us: Micros, gateway: GatewayId, id: u32, answer: Answer) {
         match (self.desk(gateway).queries.remove(&id).flatten(), answer) {
+            (_, answer) if self.check_read(id, &answer) => {}
             (Some(ticket), Answer::Fate(fate)) => {
                 let Entry { sender, key, .. } = self.intents[ticket].entry;
                 if let Fate::Ran { outcome, .. } = fate {

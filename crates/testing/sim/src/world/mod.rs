@@ -361,6 +361,7 @@ impl<'a> World<'a> {
         let now_us = self.now_us();
         let now = self.nodes[index].now(now_us);
         let Some(Program::Gateway(gateway)) = &mut self.nodes[index].program else { return };
+        self.clients.readers.rules.insert(id, gateway.rules());
         for (connection, reply) in gateway.replies() {
             self.clients.receive(now_us, id, connection, reply);
         }
