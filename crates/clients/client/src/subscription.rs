@@ -1,7 +1,6 @@
 //! Streams that carry on from their cursor, at any gateway, with no gap or repeat.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -17,9 +16,6 @@ use crate::link::lock;
 use crate::told::open_after;
 use crate::{Error, Sender};
 
-/// A gateway closes a connection that has been silent for 300 s, and so frees its places.
-const LONGEST_HELD: Duration = Duration::from_secs(310);
-
 pub struct Subscription {
     sender: Sender,
     topic: Topic,
@@ -30,8 +26,8 @@ pub struct Subscription {
     opening: Mutex<Option<BoxFuture<'static, Opened>>>,
     /// The connection that has just called it unavailable.
     failed: Option<Arc<Connection>>,
-    /// How long it waits at the limit, against which a lost connection's subscriptions may count for a while yet.
-    limit_wait: Duration,
+    /// It has had no update since it left a connection, which may hold its place under the limit for a few seconds yet.
+    has_moved: bool,
     at_limit_since: Option<Instant>,
     backoff: Backoff,
     /// Kept here, or a caller that keeps cancelling `next` would keep restarting the wait.
@@ -54,7 +50,7 @@ impl Sender {
             feed: None,
             opening: Mutex::default(),
             failed: None,
-            limit_wait: Duration::ZERO,
+            has_moved: false,
             at_limit_since: None,
             backoff: Backoff::new(),
             resume_at: Instant::now(),
@@ -106,9 +102,8 @@ impl Subscription {
             };
             let reply = feed.replies.recv().await;
             let (link, failed) = (&self.sender.client().link, self.failed.take());
-            if reply.is_none() || failed.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &feed.connection)) {
-                self.limit_wait = self.limit_wait.max(link.options.patience);
-            }
+            self.has_moved |=
+                reply.is_none() || failed.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &feed.connection));
             let at_limit_since = self.at_limit_since.take().unwrap_or_else(Instant::now);
             match reply {
                 Some(Reply::Feed { height, update, .. }) => {
@@ -127,7 +122,7 @@ impl Subscription {
                         lock(&link.told).note(&feed.connection, open_after(shown));
                     }
                     self.cursor = Some(Height(shown.0 + 1));
-                    (self.backoff, self.limit_wait) = (Backoff::new(), LONGEST_HELD);
+                    (self.backoff, self.has_moved) = (Backoff::new(), false);
                     return Ok((height, update));
                 }
                 Some(Reply::FeedEnded { next, reason, .. }) => match reason {
@@ -140,7 +135,9 @@ impl Subscription {
                     QueryError::TooOld if matches!(self.topic, Topic::Book(_) | Topic::Depth(_)) => {
                         self.cursor = None
                     }
-                    QueryError::TooManySubscriptions if at_limit_since.elapsed() < self.limit_wait => {
+                    QueryError::TooManySubscriptions
+                        if self.has_moved && at_limit_since.elapsed() < link.options.patience =>
+                    {
                         self.at_limit_since = Some(at_limit_since)
                     }
                     _ => return Err(reason.into()),

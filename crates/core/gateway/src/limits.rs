@@ -51,7 +51,10 @@ pub const LOOKUPS_PER_QUERY: u64 = 20;
 
 /// When all are taken, the holder with the most gives one up. Inside a holder, the minted key with the most does.
 pub const MAX_SUBSCRIPTIONS: usize = 1 << 17;
+/// For a holder's own key, and as many again for all its minted keys. A newcomer beyond that is refused.
 pub const MAX_SUBSCRIPTIONS_PER_HOLDER: u32 = 1024;
+/// Unless it is for the same key and topic as one whose connection has sent nothing for this long, which it then replaces.
+pub const ABANDONED_US: Micros = 5_000_000;
 /// Subscriptions end once their connection has been too full to take more for this long.
 pub const SLOW_READER_US: Micros = 5_000_000;
 /// A topic that has said nothing for between one and two times this many blocks sends an empty update.

@@ -34,6 +34,12 @@ impl<P: Copy + Ord> Places<P> {
         }
     }
 
+    /// Those of a holder's own key, or else of all its minted keys.
+    pub fn of_party(&self, Identity { sender, holder }: Identity) -> usize {
+        let minted = self.minted.get(&holder).map_or(0, Occupancy::total);
+        if sender.0 == holder.0 { self.holders.count(holder) - minted } else { minted }
+    }
+
     /// The place that a holder which has all it may gives up for one of its senders.
     pub fn to_yield_within(&self, Identity { sender, holder }: Identity) -> Option<P> {
         let minted = self.minted.get(&holder)?;

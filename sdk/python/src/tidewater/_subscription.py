@@ -17,8 +17,6 @@ from .views import Header
 
 U = TypeVar("U")
 _ReadHeader: TypeAlias = Callable[[int | None], Awaitable[Header]]
-# A gateway closes a connection that has been silent for 300 s, and so frees its places.
-_LONGEST_HELD_S = 310
 
 
 async def _present(link: Link, read_header: _ReadHeader) -> int:
@@ -56,8 +54,8 @@ class Subscription(Generic[U]):
         self._closed = False
         self._failed: Connection | None = None
         """The connection that has just called it unavailable."""
-        self._limit_wait_s = 0.0
-        """How long it waits at the limit, against which a lost connection's subscriptions may still count."""
+        self._has_moved = False
+        """It has had no update since it left a connection, which may hold its place for a few seconds yet."""
         self._at_limit_since_s: float | None = None
         # Kept here, or a caller that keeps cancelling its wait would keep restarting the back-off.
         self._backoff, self._resume_at_s = Backoff(), 0.0
@@ -99,8 +97,7 @@ class Subscription(Generic[U]):
             connection, _, feed = self._stream
             reply = await feed.get()
             failed, self._failed = self._failed, None
-            if reply is None or failed not in (None, connection):
-                self._limit_wait_s = max(self._limit_wait_s, self._link.options.patience_s)
+            self._has_moved |= reply is None or failed not in (None, connection)
             at_limit_since_s, self._at_limit_since_s = self._at_limit_since_s or time.monotonic(), None
             if isinstance(reply, wire.Feed):
                 # Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
@@ -113,7 +110,7 @@ class Subscription(Generic[U]):
                 self._link.hear(connection, shown, is_sealed=True)
                 if isinstance(reply.update, Tickers | Margin):
                     self._link.hear(connection, shown + 1, is_sealed=False)
-                self.cursor, self._backoff, self._limit_wait_s = shown + 1, Backoff(), _LONGEST_HELD_S
+                self.cursor, self._backoff, self._has_moved = shown + 1, Backoff(), False
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()
             self._resume_at_s = time.monotonic() + self._backoff.next_wait_s()
@@ -122,7 +119,7 @@ class Subscription(Generic[U]):
         raise StopAsyncIteration
 
     def _heed(self, ended: wire.FeedEnded, connection: Connection, at_limit_since_s: float) -> None:
-        may_wait = time.monotonic() < at_limit_since_s + self._limit_wait_s
+        may_wait = self._has_moved and time.monotonic() < at_limit_since_s + self._link.options.patience_s
         if ended.error.code == "too_old" and self._is_book:
             self.cursor = None
         elif ended.error.code == "too_many_subscriptions" and may_wait:

@@ -390,9 +390,25 @@ async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds
     assert (await update)[0] == 1
 
 
-async def test_a_new_subscription_waits_at_the_limit_only_for_the_clients_patience(venue: Venue) -> None:
+async def test_a_running_subscription_that_the_gateway_ends_for_another_fails_at_once(venue: Venue) -> None:
+    sender, peer = await venue.login_alone()
+    trades, error = (
+        await sender.watch_trades("A", 1),
+        {"code": "too_many_subscriptions", "message": "too many"},
+    )
+    await send_trades(peer, subscribe := await peer.request("subscribe"), range(1, 2))
+    await peer.reply("feed_ended", id=subscribe["id"], next=2, error=error)
+    await anext(trades)
+    with pytest.raises(tw.QueryFailed, match="too many"):
+        await asyncio.wait_for(anext(trades), 20)
+
+
+async def test_a_subscription_waits_at_the_limit_only_for_the_clients_patience(venue: Venue) -> None:
     sender, first = await venue.login(gateways=venue.options.gateways[:1], patience_s=5)
-    update = asyncio.ensure_future(anext(await sender.watch_trades("A", 1)))
+    trades = await sender.watch_trades("A", 1)
+    await send_trades(first, await first.request("subscribe"), range(1, 2))
+    await anext(trades)
+    update = asyncio.ensure_future(anext(trades))
     first.socket.transport.abort()
     peer, error = await venue.peers.get(), {"code": "too_many_subscriptions", "message": "too many"}
 

@@ -108,11 +108,28 @@ async fn a_subscription_waits_for_the_place_that_its_lost_connection_holds() {
 }
 
 #[tokio::test]
-async fn a_new_subscription_waits_at_the_limit_only_for_the_clients_patience() {
+async fn a_running_subscription_that_the_gateway_ends_for_another_fails_at_once() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut trades = sender.subscribe(TRADES, Some(HEIGHT)).await.unwrap();
+    let (id, reason) = (subscribed(&mut peer).await.0, QueryError::TooManySubscriptions);
+    peer.reply(feed(id, HEIGHT.0));
+    peer.reply(Reply::FeedEnded { id, next: HEIGHT.plus(1), reason });
+    trades.next().await.unwrap();
+    tokio::select! {
+        update = trades.next() => assert_eq!(update, Err(reason.into())),
+        _ = subscribed(&mut peer) => panic!("it asks again, and its caller is told nothing"),
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_waits_at_the_limit_only_for_the_clients_patience() {
     let mut venue = Venue::of(1, 0).await;
     venue.options.patience = Duration::from_secs(3);
-    let (sender, first) = venue.login().await;
+    let (sender, mut first) = venue.login().await;
     let mut trades = sender.subscribe(TRADES, Some(HEIGHT)).await.unwrap();
+    let (id, _) = subscribed(&mut first).await;
+    first.reply(feed(id, HEIGHT.0));
+    trades.next().await.unwrap();
     first.hang_up().await;
     let script = async {
         let mut peer = venue.accept().await;

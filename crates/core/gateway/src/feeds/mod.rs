@@ -30,7 +30,7 @@ use tidewater_types::{Height, MarketId, Micros, NodeId, SenderId};
 use crate::freshness::Freshness;
 use crate::jobs::Work;
 use crate::limits::{
-    CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION,
+    ABANDONED_US, CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION,
     MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER, SLOW_READER_US,
 };
 use crate::places::Places;
@@ -45,6 +45,8 @@ const WORK_PER_STEP: usize = 4;
 const HEIGHTS_PER_TURN: usize = 32;
 /// Those who wait for a block that is older than this many take turns.
 const RECENT_BLOCKS: u64 = 8;
+/// Of one key's subscriptions to one topic, so many of the oldest are searched for one that was abandoned.
+const MOST_COMPARED: usize = 64;
 const TIDY_EVERY_US: Micros = 250_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,6 +72,7 @@ pub struct Feeds {
     listed: Option<MarketId>,
     subscriptions: Map<SubscriptionId, Subscription>,
     by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
+    by_topic: BTreeSet<(SenderId, Topic, SubscriptionId)>,
     places: Places<SubscriptionId>,
     following_accounts: usize,
     reading_whole: BTreeSet<SubscriptionId>,
@@ -121,12 +124,13 @@ impl Feeds {
         {
             return Err(QueryError::TooManySubscriptions);
         }
-        if let Some(leaver) = self.room_for(interest.identity())? {
+        if let Some(leaver) = self.room_for(&interest, cx)? {
             self.end(leaver, QueryError::TooManySubscriptions, cx);
         }
         self.issued += 1;
         let id = SubscriptionId(self.issued);
         self.places.insert(interest.identity(), id);
+        self.by_topic.insert((interest.asker, interest.topic, id));
         self.by_connection.insert((interest.connection, interest.id), id);
         let seen = cx.sessions.get(interest.connection).map_or(Height(0), |it| it.seen.newest);
         let mut subscription = Subscription::new(interest, cx.venue.published(), seen);
@@ -144,22 +148,34 @@ impl Feeds {
     }
 
     /// Whether there is room for another, and which must end to make it.
-    fn room_for(&self, asker: Identity) -> Result<Option<SubscriptionId>, QueryError> {
-        let (holders, is_visitor) = (&self.places.holders, asker.sender == SenderId::PUBLIC);
-        let (held, most) = (
-            holders.count(asker.holder),
-            if is_visitor { MAX_PUBLIC_SUBSCRIPTIONS } else { MAX_SUBSCRIPTIONS_PER_HOLDER },
-        );
-        let leaver = if held >= most as usize && !asker.sender.reads_all() {
-            self.places.to_yield_within(asker)
+    fn room_for(&self, interest: &Interest, cx: &mut Context) -> Result<Option<SubscriptionId>, QueryError> {
+        let (holders, asker) = (&self.places.holders, interest.identity());
+        let is_visitor = asker.sender == SenderId::PUBLIC;
+        let most = if is_visitor { MAX_PUBLIC_SUBSCRIPTIONS } else { MAX_SUBSCRIPTIONS_PER_HOLDER };
+        let leaver = if self.places.of_party(asker) >= most as usize && !asker.sender.reads_all() {
+            (!is_visitor).then(|| self.abandoned_like(interest, cx)).flatten()
         } else if holders.total() >= MAX_SUBSCRIPTIONS {
             holders
-                .to_yield_to(held)
+                .to_yield_to(holders.count(asker.holder))
                 .map(|id| self.places.to_give_up(self.subscriptions[&id].interest.holder, id))
         } else {
             return Ok(None);
         };
         leaver.map(Some).ok_or(QueryError::TooManySubscriptions)
+    }
+
+    /// The same key's subscription to the same topic on a connection that seems lost. It would hold its place for minutes.
+    fn abandoned_like(
+        &self,
+        &Interest { asker, topic, .. }: &Interest,
+        cx: &mut Context,
+    ) -> Option<SubscriptionId> {
+        let alike =
+            self.by_topic.range((asker, topic, SubscriptionId(0))..=(asker, topic, SubscriptionId(u64::MAX)));
+        alike.take(MOST_COMPARED).map(|&(.., id)| id).find(|id| {
+            let session = cx.sessions.get(self.subscriptions[id].interest.connection);
+            session.is_none_or(|it| cx.now.mono_us >= it.heard_us + ABANDONED_US)
+        })
     }
 
     pub fn unsubscribe(&mut self, connection: ConnectionId, id: u32, queries: &mut Queries) {
@@ -176,6 +192,7 @@ impl Feeds {
             usize::from(matches!(subscription.interest.topic.basis(), Topic::Account(_)));
         self.reading_whole.remove(&id);
         self.places.remove(subscription.interest.identity(), id);
+        self.by_topic.remove(&(subscription.interest.asker, subscription.interest.topic, id));
         subscription.query.and_then(|query| queries.take(query));
     }
 

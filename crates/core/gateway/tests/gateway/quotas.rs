@@ -29,14 +29,36 @@ fn subscribe(rig: &mut Rig, sender: u32, holder: u32, count: u32) -> Vec<u64> {
 }
 
 #[test]
-fn minted_keys_give_way_to_their_owner_and_to_each_other() {
+fn a_new_key_of_a_holder_ends_no_feed_of_another_and_minted_keys_leave_their_owner_its_own() {
     let mut rig = Rig::new();
     assert_eq!(subscribe(&mut rig, 11, 10, MAX_SUBSCRIPTIONS_PER_HOLDER + 1), [11]);
-    assert_eq!(subscribe(&mut rig, 12, 10, 2), [11, 11]);
+    assert_eq!(subscribe(&mut rig, 12, 10, 2), [12, 12]);
     // This one uses up the rate that the minted keys share.
-    subscribe(&mut rig, 13, 10, QUERIES_PER_S as u32);
-    let ended = subscribe(&mut rig, 10, 10, 1_000);
-    assert!(ended.len() == 1_000 && !ended.contains(&10));
+    assert!(!subscribe(&mut rig, 13, 10, QUERIES_PER_S as u32).contains(&11));
+    assert_eq!(subscribe(&mut rig, 10, 10, MAX_SUBSCRIPTIONS_PER_HOLDER + 1), [10]);
+}
+
+#[test]
+fn a_feed_that_resumes_at_the_limit_takes_its_own_place_from_a_connection_that_has_gone_silent() {
+    let (mut rig, again) = (Rig::new(), ConnectionId(77));
+    let request = |id, market| Request::Subscribe {
+        id,
+        asker: ALICE,
+        topic: Topic::Trades(MarketId(market)),
+        from: None,
+    };
+    (0..MAX_SUBSCRIPTIONS_PER_HOLDER).for_each(|id| rig.send(CLIENT, request(id, 0)));
+    rig.connect(again, &[ALICE]);
+    let ended = |rig: &mut Rig, market| {
+        rig.replies.clear();
+        rig.send(again, request(0, market));
+        let ends = rig.replies.iter().filter(|(_, reply)| matches!(reply, Reply::FeedEnded { .. }));
+        Vec::from_iter(ends.map(|(connection, _)| *connection))
+    };
+    assert_eq!(ended(&mut rig, 0), [again]);
+    rig.run_ms(5_000);
+    assert_eq!(ended(&mut rig, 1), [again]);
+    assert_eq!(ended(&mut rig, 0), [CLIENT]);
 }
 
 #[test]
