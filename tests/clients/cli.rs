@@ -227,3 +227,22 @@ async fn an_orders_time_counts_from_when_the_markets_have_been_read() {
     let made_ms = key_of(&placed).parse::<Key>().unwrap().created();
     assert!(made_ms > paused_ms + 500, "the venue paused at {paused_ms}, and the key is of {made_ms}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owner_is_not_told_that_its_agents_order_never_ran() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    ok("grant agent");
+    let sender = venue.login("agent", 0).await.id();
+    // A key that is near its deadline, so that the answer is soon final.
+    let key = Key::new(tidewater_types::client::fresh_key().created() - 3_000, 7 << 76 | 1 << 63);
+    ok(&format!("place buy 0.1 BTC-PERP 49000 --tif post-only --as agent --key {key}"));
+    let fate = || ok(&format!("fate {key}"));
+    assert_says(fate(), "only your own keys were searched");
+    crate::eventually("the key's deadline", async || !fate().contains("may still run")).await;
+    assert_says(fate(), "only your own keys were searched");
+    assert_says(run(venue.path(), &format!("certificate {key}"), 2), "only your own keys were searched");
+    let history = ok("history orders");
+    let row = history.lines().find(|row| row.contains(&key.to_string())).unwrap();
+    assert_says(row, &format!("{key}  {sender}"));
+}

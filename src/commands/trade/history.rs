@@ -157,9 +157,23 @@ pub fn show_orders(Page { rows, more, incomplete }: Page<OrderRow>) -> io::Resul
         let expires = placed.order.as_ref().and_then(|it| it.expires_ms).map(utc).unwrap_or_default();
         let [market, side, price, size] = placed.order.map_or_else(Default::default, super::stops::columns);
         let (cursor, key) = (placed.cursor.0.to_string(), placed.name.key.0.to_string());
-        [cursor, utc(placed.time_ms), key, market, side, price, size, placed.filled.0, status, expires]
+        let sender = placed.name.sender.to_string();
+        [
+            cursor,
+            utc(placed.time_ms),
+            key,
+            sender,
+            market,
+            side,
+            price,
+            size,
+            placed.filled.0,
+            status,
+            expires,
+        ]
     };
-    let head = ["cursor", "time", "key", "market", "side", "price", "size", "filled", "status", "expires"];
+    let head =
+        ["cursor", "time", "key", "sender", "market", "side", "price", "size", "filled", "status", "expires"];
     show(head, rows.into_iter().map(row).collect(), more, incomplete)
 }
 

@@ -1,13 +1,20 @@
 //! The commands that only read.
 
 use serde_json::json;
+use tidewater_client::Error;
 use tidewater_json::{self as json, Answer, Query, Topic};
+use tidewater_types::Fate;
+use tidewater_types::query::QueryError;
 use tidewater_types::{AccountId, Height, Key, query};
 
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, Session, Venue};
 use super::show::{show, show_status};
-use crate::commands::table::{facts, print, print_while_read};
+use crate::commands::table::{facts, print, print_while_read, remark};
+
+/// A key belongs to its sender, and an owner sees its agents' keys in its accounts' orders.
+const ONLY_OWN_KEYS: &str = "only your own keys were searched. An agent's order with this key may have run: \
+    `tidewater history orders` shows every sender's orders on an account";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -141,7 +148,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
         Command::Fate { key, venue } => return fate(venue.login(DEFAULT_TRADER).await?, key).await,
         Command::Certificate { key, sender, venue } => {
-            (venue, Query::Certificate { key: json::Key(key), sender })
+            return certificate(venue.login(DEFAULT_TRADER).await?, key, sender).await;
         }
         Command::Market(command) => command.into_query(),
         Command::Trading(venue) => (venue, Query::Status {}),
@@ -194,7 +201,27 @@ async fn fate(session: Session, key: Key) -> anyhow::Result<()> {
         true => super::operator::past::fate(&session, key).await?,
         false => session.sender.fate(key).await?,
     };
-    present(&session, query::Answer::Fate(fate)).await
+    present(&session, query::Answer::Fate(fate)).await?;
+    if !session.sender.id().reads_all() && matches!(fate, Fate::Unseen | Fate::NeverRan) {
+        // JSON stays alone on the output.
+        match session.venue.json {
+            true => remark(ONLY_OWN_KEYS),
+            false => print(ONLY_OWN_KEYS)?,
+        }
+    }
+    Ok(())
+}
+
+async fn certificate(session: Session, key: Key, sender: Option<u32>) -> anyhow::Result<()> {
+    let query = session
+        .translate(|catalog| Query::Certificate { key: json::Key(key), sender }.resolve(catalog))
+        .await?;
+    match session.sender.query(query).await {
+        Err(error @ Error::Query(QueryError::NotFound)) if sender.is_none() => {
+            anyhow::bail!("{error}\n{ONLY_OWN_KEYS}")
+        }
+        answer => present(&session, answer?).await,
+    }
 }
 
 async fn block(session: Session, height: Option<u64>) -> anyhow::Result<()> {

@@ -101,9 +101,10 @@ pub enum Fate {
     Committed {
         fingerprint: u32,
     },
-    /// Not seen so far. It may still run.
+    /// Not seen so far among this sender's keys. It may still run.
     Unseen,
-    /// Its deadline has passed. It never ran and never will.
+    /// Its deadline has passed, and no message of this sender ran with it or ever will. That says nothing of another
+    /// sender's key, such as an agent's: an account's order history has those.
     NeverRan,
     /// Older than the kept history.
     TooOld,

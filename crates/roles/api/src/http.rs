@@ -206,7 +206,7 @@ pub async fn ask(Caller { api, mut session, spare }: Caller, query: Query) -> An
     Ok(Json(api.directory.translate(asker, |catalog| Answer::describe(&answer, catalog)).await?))
 }
 
-/// The fate of one of the caller's keys
+/// The fate of one of the caller's own keys. For an agent's order, read the account's order history
 #[utoipa::path(get, path = "/v1/keys/{key}", params(("key" = Key, Path)), responses(Answers))]
 async fn fate(caller: Caller, Params(key, _): Params<Key>) -> Answered {
     ask(caller, Query::Fate { key }).await

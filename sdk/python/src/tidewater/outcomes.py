@@ -134,7 +134,8 @@ class Unseen(Tagged):
 
 
 class NeverRan(Tagged):
-    """The key's deadline has passed. It never ran and never will."""
+    """The key's deadline has passed, and no message of this sender ran with it or ever will. That says
+    nothing of another sender's key, such as an agent's: the account's order history has those."""
 
 
 class TooOld(Tagged):
