@@ -246,3 +246,11 @@ async fn an_owner_is_not_told_that_its_agents_order_never_ran() {
     let row = history.lines().find(|row| row.contains(&key.to_string())).unwrap();
     assert_says(row, &format!("{key}  {sender}"));
 }
+
+#[test]
+fn a_feed_of_the_present_is_not_offered_from_an_old_block() {
+    let nowhere = tempfile::tempdir().unwrap();
+    for topic in ["tickers", "depth BTC-PERP", "margin"] {
+        assert_says(run(nowhere.path(), &format!("watch --from 1 {topic}"), 2), "shows only the present");
+    }
+}

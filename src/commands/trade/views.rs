@@ -94,7 +94,7 @@ pub enum Command {
     Watch {
         #[command(subcommand)]
         topic: Watched,
-        /// Resume from this block
+        /// Resume from this block. `tickers`, `depth` and `margin` show only the present, and refuse it
         #[arg(long, global = true)]
         from: Option<u64>,
         #[command(flatten)]
@@ -174,6 +174,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::History(args) => return super::history::run(args).await,
         Command::Whoami(venue) => return whoami(&venue.login(DEFAULT_TRADER).await?),
         Command::Watch { topic, from, venue } => {
+            anyhow::ensure!(
+                from.is_none()
+                    || !matches!(topic, Watched::Tickers { .. } | Watched::Depth { .. } | Watched::Margin(_)),
+                "this feed shows only the present, so it cannot start --from a block. For the past, follow `book`, \
+                 `trades`, `fills` or `account`"
+            );
             let is_public = !matches!(topic, Watched::Account(_));
             return watch(venue.visit(is_public).await?, topic, from).await;
         }

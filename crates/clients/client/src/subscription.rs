@@ -37,6 +37,8 @@ pub struct Subscription {
 impl Sender {
     /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot. Any other
     /// topic waits for a new block, and is [`Error::Unreachable`] if none comes within the client's patience.
+    ///
+    /// Tickers, depth and margin have no past. They start at the present, and `from` only keeps them from starting earlier.
     pub async fn subscribe(&self, topic: Topic, from: Option<Height>) -> Result<Subscription, Error> {
         // "Now" is pinned here: a connection may end before the first update tells us where we are.
         let cursor = match (from, topic) {

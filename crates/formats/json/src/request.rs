@@ -44,6 +44,8 @@ pub enum Request {
         query: Query,
     },
     /// Streams `topic` from block `from`, or from now. To resume, pass the last height received plus 1.
+    ///
+    /// `tickers`, `depth` and `margin` have no past. They start at the present, and `from` only keeps them from starting earlier.
     Subscribe {
         id: u32,
         #[serde(default = "public")]
