@@ -311,13 +311,13 @@ impl Copies {
                     Verdict::KeyReused
                 }
                 Fate::Ran { outcome, .. } => {
-                    let Some(duplicate) = round.is_duplicate(copy) else {
+                    let Some(verdict) = round.verdict(copy, outcome) else {
                         self.look_up(ticket);
                         self.keep_waiting(ticket, true, cx);
                         continue;
                     };
                     self.marks.note_answer(sender, key, outcome.height, cx.venue.published());
-                    Verdict::Outcome { outcome, duplicate }
+                    verdict
                 }
                 Fate::NeverRan => Verdict::Expired,
                 // The engine passed over a key that it has retired. Only the archive knows what became of it.

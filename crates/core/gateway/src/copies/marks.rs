@@ -4,11 +4,12 @@
 //! is of this gateway's claim, unless the executor has just named a duplicate of its key. A look-up may find anyone's claim, so
 //! the copy's attempts are traced along with it. So they are if a notice leaves a choice of copies.
 //!
-//! At an executor that has only just loaded a snapshot, the first copy that may have run is taken to have.
+//! An executor that has only just loaded a snapshot cannot tell. The copy is then in doubt, and a retry gets the outcome, marked.
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Trace, Traced};
-use tidewater_types::{Height, Key, NodeId, SenderId, UnixMillis};
+use tidewater_types::{Height, Key, NodeId, Outcome, SenderId, UnixMillis};
 
 use super::{Copies, Word};
 use crate::Map;
@@ -31,6 +32,8 @@ pub struct Round {
     /// No later copy can be the one that ran.
     is_taken: bool,
     is_waiting: bool,
+    /// A copy that may have run was left in doubt, and may yet get a notice.
+    has_dropped_one: bool,
 }
 
 impl Marks {
@@ -75,23 +78,28 @@ fn may_have_run(copy: &Copy, height: Height) -> bool {
 }
 
 impl Round {
-    /// Whether the next copy's outcome is marked. `None` if that takes a trace.
+    /// What the next copy is told. `None` if that takes a trace.
     #[inline]
-    pub fn is_duplicate(&mut self, copy: &Copy) -> Option<bool> {
-        let is_duplicate = match copy.claim {
+    pub fn verdict(&mut self, copy: &mut Copy, outcome: Outcome) -> Option<Verdict> {
+        let duplicate = match copy.claim {
             _ if !may_have_run(copy, self.height) => true,
             Claim::Won => false,
             _ if self.is_taken => true,
-            _ if self.is_waiting => return None,
             Claim::Open if self.is_uncontested => false,
-            Claim::Open | Claim::Rivalled => {
+            Claim::Untraceable if !self.is_waiting => {
+                self.has_dropped_one = true;
+                return Some(Verdict::InDoubt);
+            }
+            Claim::Open | Claim::Rivalled | Claim::Untraceable => {
+                if self.has_dropped_one && copy.claim == Claim::Open {
+                    copy.claim = Claim::Rivalled;
+                }
                 self.is_waiting = true;
                 return None;
             }
-            _ => false,
         };
-        self.is_taken |= !is_duplicate;
-        Some(is_duplicate)
+        self.is_taken |= !duplicate;
+        Some(Verdict::Outcome { outcome, duplicate })
     }
 }
 
@@ -118,6 +126,7 @@ impl Copies {
             is_uncontested: from.of_own_copy && !is_contested && candidates < 2,
             is_taken,
             is_waiting: false,
+            has_dropped_one: false,
         }
     }
 

@@ -66,18 +66,41 @@ fn a_hedged_copy_is_marked_unless_one_of_its_attempts_ran() {
 }
 
 #[test]
-fn the_next_executor_knows_whether_a_copy_ran_unless_it_has_skipped_its_block() {
-    for (has_run, has_skipped) in [(false, false), (true, false), (false, true)] {
+fn the_next_executor_knows_whether_a_copy_ran() {
+    for has_run in [false, true] {
         let mut rig = with_named_claims();
         let entry = rig.submit_order(1);
         let serial = rig.submission().1.serial;
         rig.claims.extend(has_run.then_some(serial));
-        rig.traced_since = rig.height().plus(has_skipped.into());
+        rig.traced_since = rig.height();
         rig.fates.insert((ALICE, entry.key), ran(&entry));
         rig.faults.insert(executor(0), Fault::Down);
         rig.run_ms(20);
         // The look-up brought the trace with it, so there is no `Ack` to wait behind.
-        assert_eq!(rig.verdicts(), [(1, outcome(!has_run && !has_skipped))]);
+        assert_eq!(rig.verdicts(), [(1, outcome(!has_run))]);
+    }
+}
+
+#[test]
+fn a_copy_is_in_doubt_if_the_next_executor_has_skipped_its_block_and_a_retry_gets_the_outcome() {
+    // The executor may have loaded a snapshot of that block, or have gone on into the one that is still open.
+    for is_sealed in [true, false] {
+        let mut rig = with_named_claims();
+        let entry = rig.submit_order(1);
+        rig.run_ms(20);
+        rig.sealing = false;
+        let ran = Outcome { height: rig.height().plus((!is_sealed).into()), effect: Effect::Done };
+        rig.traced_since = ran.height;
+        rig.fates.insert((ALICE, entry.key), Fate::Ran { content: entry.action.fingerprint(), outcome: ran });
+        rig.faults.insert(executor(0), Fault::Down);
+        rig.run_ms(20);
+        assert_eq!(rig.verdicts(), [(1, Verdict::InDoubt)]);
+
+        rig.submissions.clear();
+        rig.submit(2, &entry);
+        let retry = rig.submission();
+        rig.decline(&retry, Decline::Duplicate);
+        assert_eq!(finals(&mut rig), [(2, Verdict::Outcome { outcome: ran, duplicate: true })]);
     }
 }
 
