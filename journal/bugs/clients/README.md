@@ -4,6 +4,7 @@
 |---|---|
 | The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](browser-example-placed-twice.md) |
 | The browser example said "Not placed" of an order that rested | [browser-example-said-not-placed](browser-example-said-not-placed.md) |
+| `watch --from` an old block gave the present for tickers, depth and margin | [feeds-of-the-present-took-a-first-block](feeds-of-the-present-took-a-first-block.md) |
 | An owner was told that its agent's filled order never ran | [fate-of-an-agents-key](fate-of-an-agents-key.md) |
 | After an outage the `candle` channel had a gap, and trades had the wrong time | [channels-after-an-outage](channels-after-an-outage.md) |
 | Hyperliquid's private channels skipped the blocks by which a gateway's follower lagged | [channels-skipped-blocks](channels-skipped-blocks.md) |

@@ -4,6 +4,8 @@
 |---|---|
 | A minted key with 10,000 connections kept its owner from logging in to revoke it | [agent-locked-its-owner-out](agent-locked-its-owner-out.md) |
 | A gateway that was cut off answered queries from the past | [answers-from-the-past](answers-from-the-past.md) |
+| Two copies of a key could both lack the mark `duplicate` | [mark-was-guessed](mark-was-guessed.md) |
+| A new agent ended the other agents' feeds of fills | [new-agent-ended-other-feeds](new-agent-ended-other-feeds.md) |
 | Retiring one key stopped a large client's cancels | [cancel-waited-for-all-logins](cancel-waited-for-all-logins.md) |
 | Cancels waited so long for a frozen worker that a timing test could fail by chance | [cancels-waited-for-a-frozen-worker](cancels-waited-for-a-frozen-worker.md) |
 | A gateway's change of executor made the next one slow, for good | [change-of-executor-fed-itself](change-of-executor-fed-itself.md) |

@@ -15,3 +15,4 @@
 - **A gap in the fix:** An independent test found that a new connection's page could still call a cancelled order open. A page
   now waits for such an anchor to be sealed (`a_new_connections_page_waits_for_the_seal_of_all_from_before_it`).
 - **Left out:** The JSON API's own fetch of the markets does not wait. Each price of an unlisted symbol held its connection up.
+- **Later:** Under rules 6 [a quorum confirms each read of an account](../../read-index.md), which closes the known issue.
