@@ -56,3 +56,4 @@
 | A crowd that woke at once stopped every worker | [waking-crowd-stopped-every-worker](waking-crowd-stopped-every-worker.md) |
 | Workers whose turns were long never raised a level again | [long-turns-froze-the-level](long-turns-froze-the-level.md) |
 | A closing order can get `OpenInterest` though that would not bar it | [closing-order-is-rejected-unread](closing-order-is-rejected-unread.md) |
+| Links that carried less than a burst throttled nobody, and delayed everyone | [links-and-disks-were-unseen](links-and-disks-were-unseen.md) |

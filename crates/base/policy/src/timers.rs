@@ -50,6 +50,8 @@ pub struct Timers {
     pub quiet_gateway_us: Micros,
     /// A batch that has waited this long while others commit is lagging.
     pub lagging_us: Micros,
+    /// A batch that takes longer to be certified is in a queue.
+    pub certificate_us: Micros,
 
     /// The least time for which a gateway waits on a silent worker before it sends its cancels elsewhere.
     pub silent_worker_us: Micros,
@@ -106,6 +108,7 @@ impl Timers {
             trailing_us: 4_000 + (2 * pace_us).max(4_000),
             quiet_gateway_us: 6_000 + 2 * pace_us,
             lagging_us: 60_000 + 2 * round_trip_us + 10 * pace_us,
+            certificate_us: (2 * round_trip_us + 10 * pace_us).max(60_000),
             silent_worker_us: heartbeat_us + 32_000,
             executor_lag_us: 40_000 + round_trip_us / 2 + 20 * pace_us,
             overlap_us: (2 * round_trip_us + 20_000).min(500_000),

@@ -7,6 +7,8 @@
 //! The leader overlaps a lane only while four replicas are taking it in, its own lanes only once another
 //! replica has a receipt, and after a takeover only once what it inherited is certified. While disks are what
 //! is slow, nothing overlaps.
+//!
+//! Heavy batches may also wait at their authors, for links or disks. Seals treat those as they do the ones that wait here.
 
 #[cfg(test)]
 mod tests;
@@ -52,6 +54,8 @@ struct Lane {
     inherited: u64,
     /// Since when four other replicas have held more of it than this one.
     behind_us: Option<Micros>,
+    /// How far it is certified, and since when.
+    certified: (u64, Micros),
 }
 
 pub struct Overlap {
@@ -64,13 +68,21 @@ pub struct Overlap {
     is_overloaded: bool,
     /// The executors have been full since then.
     is_full: bool,
+    /// How many heavy lanes wait at their authors, and move.
+    queued_lanes: usize,
 }
 
 impl Overlap {
     pub fn new(now_us: Micros, view: &View) -> Self {
         let pacer = Pacer::new(now_us, view.timers.pace_us);
-        let mut overlap =
-            Self { lanes: BTreeMap::new(), pacer, is_holding: false, is_overloaded: false, is_full: false };
+        let mut overlap = Self {
+            lanes: BTreeMap::new(),
+            pacer,
+            is_holding: false,
+            is_overloaded: false,
+            is_full: false,
+            queued_lanes: 0,
+        };
         for (id, tip) in view.chain.tip().cut.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
             for (came_us, receipt) in view.holdings.heavy_receipts(id) {
                 overlap.note_arrivals(came_us, &[receipt], view);
@@ -102,18 +114,18 @@ impl Overlap {
         work_us(held.map(|(_, it)| u64::from(it.bytes)).sum(), pressure) as Micros
     }
 
-    /// Whether what is held back still grows.
+    /// Whether what is held back still grows, or some has yet to leave its author.
     pub fn is_flooded(&self, now_us: Micros, pressure: Pressure) -> bool {
-        self.held_since_us(now_us.saturating_sub(FLOOD_US), pressure) > FLOOD_US
+        self.queued_lanes > 0 || self.held_since_us(now_us.saturating_sub(FLOOD_US), pressure) > FLOOD_US
     }
 
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded
     }
 
-    /// Whether heavy batches are being held back from executors that are full.
+    /// Whether heavy batches are being held back from executors that are full, or from most workers' links or disks.
     pub fn is_full(&self) -> bool {
-        self.is_full
+        self.is_full || self.queued_lanes >= QUORUM
     }
 
     /// A batch comes up when it arrives, and again when it is synced.
@@ -168,7 +180,8 @@ impl Overlap {
             self.pacer.spend(receipt.bytes);
             cut.raise(receipt.lane, receipt.tip);
         }
-        (self.is_holding, self.is_overloaded, self.is_full) = (false, false, false);
+        (self.is_holding, self.is_full) = (false, false);
+        self.is_overloaded &= self.queued_lanes > 0;
         cut
     }
 
@@ -181,6 +194,7 @@ impl Overlap {
 
     fn set_limits(&mut self, now_us: Micros, view: &View, linked: &Linked, cut: &mut Cut) {
         let (parent, committed) = (&view.chain.tip().cut, &view.chain.committed().cut);
+        self.queued_lanes = 0;
         for (id, proposed) in parent.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
             let others = linked.iter().flatten().filter(|vertex| vertex.author != view.me);
             let held =
@@ -189,6 +203,15 @@ impl Overlap {
                 held.clone().filter(|&seq| seq >= committed.tip(id).unwrap_or_default().seq).count();
             let certified = certified(linked, id, parent);
             let lane = self.lanes.entry(id).or_default();
+            if certified.seq > lane.certified.0 {
+                lane.certified = (certified.seq, now_us);
+            }
+            // A busy lane gets a batch in each pace.
+            let uncertified_us = newest_seq(linked, id).saturating_sub(certified.seq) * view.timers.pace_us;
+            let is_moving = now_us < lane.certified.1 + view.timers.lagging_us;
+            self.queued_lanes += usize::from(
+                id.kind == LaneKind::Heavy && is_moving && uncertified_us > view.timers.certificate_us,
+            );
             // Every vote waits for a batch that is not certified. So it must be known to have left its author,
             // and enough replicas must be taking its lane in.
             lane.limit = if !view.overlaps() || certified.seq < lane.inherited || keeping_up + 1 < QUORUM {
@@ -211,4 +234,11 @@ impl Overlap {
             }
         }
     }
+}
+
+/// The last batch that a lane's author has said it has cut.
+fn newest_seq(linked: &Linked, lane: LaneId) -> u64 {
+    let shard = usize::from(lane.shard.0);
+    let vertex = linked[lane.replica.index()].filter(|it| it.workers.get(shard) == Some(&lane.incarnation));
+    vertex.and_then(|it| it.watermarks.get(shard)).map_or(0, |it| it.seqs[lane.kind as usize])
 }

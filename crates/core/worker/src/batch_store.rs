@@ -161,6 +161,10 @@ impl BatchStore {
         self.lanes.get(&lane).map_or(0, |lane| lane.tip().seq)
     }
 
+    pub fn synced(&self, lane: LaneId) -> u64 {
+        self.lanes.get(&lane).map_or(0, |lane| lane.synced.0.seq)
+    }
+
     /// The last batch of the first gap, if later ones have arrived.
     pub fn gap_end(&self, lane: LaneId) -> Option<u64> {
         self.lanes.get(&lane)?.early.gap_end()

@@ -11,6 +11,7 @@ mod fetches;
 mod filter;
 mod gateways;
 mod health;
+mod heavy_queue;
 mod intake;
 mod missing_batches;
 mod repair;

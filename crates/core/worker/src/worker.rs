@@ -20,6 +20,7 @@ use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, Re
 use crate::batch_store::BatchStore;
 use crate::fetches::{Fetch, Fetches};
 use crate::health::{Condition, Health};
+use crate::heavy_queue::HeavyQueue;
 use crate::intake::Intake;
 use crate::missing_batches::MissingBatches;
 use crate::repair::Repair;
@@ -37,6 +38,7 @@ pub struct Worker {
     /// The longest round trip that the layout gives.
     given_round_trip_us: Micros,
     intake: Intake,
+    heavy_queue: HeavyQueue,
     settings: Settings,
     batch_store: BatchStore,
     repair: Repair,
@@ -103,6 +105,7 @@ impl Worker {
             timers: Timers::of(&layout),
             given_round_trip_us: layout.longest_round_trip_us(),
             intake: Intake::new(replica, shard, &layout, incarnation),
+            heavy_queue: HeavyQueue::new(replica, &layout),
             settings: Settings::default(),
             batch_store: BatchStore::open(disk)?,
             repair: Repair::new(replica, &layout),
@@ -414,6 +417,9 @@ impl Worker {
                 self.since.get_or_insert(progress.committed);
                 author.commit(seq);
             }
+            if let Some(listed) = listed.filter(|it| it.lane.kind == LaneKind::Heavy) {
+                self.heavy_queue.follow(now_us, listed, self.batch_store.synced(listed.lane), &self.timers);
+            }
         }
         if self.since.is_some() && self.owed.is_empty() {
             self.batch_store.note_caught_up();
@@ -433,14 +439,18 @@ impl Worker {
     ) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
         let round = now_us >= self.cut_due_us;
+        self.send_heavy_batches(now_us, out)?;
         for kind in 0..self.intake.authors.len() {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
                 let (packed, list_price) = author.cut(now_us, since, watermark);
                 self.intake.timing.cut(now_us, packed.0.lane.kind, packed.0.tip.seq);
-                assert!(self.batch_store.store(&packed)?, "a lane has one batch at each place");
-                self.pass_on(&packed, list_price);
-                out.multicast(self.peers(), ToWorker::Batch { batch: packed, list_price });
+                if kind == LaneKind::Heavy as usize {
+                    self.heavy_queue.push(now_us, packed, list_price);
+                    self.send_heavy_batches(now_us, out)?;
+                } else {
+                    self.send_batch(packed, list_price, out)?;
+                }
                 if round {
                     self.cut_due_us = now_us + self.timers.pace_us;
                 }
@@ -450,11 +460,26 @@ impl Worker {
                 }
             }
         }
-        Ok(if self.intake.authors.iter().all(|author| author.is_empty()) {
-            Micros::MAX
-        } else {
-            self.cut_due_us
-        })
+        let is_filling = self.intake.authors.iter().any(|author| !author.is_empty());
+        let held_due_us =
+            if self.heavy_queue.held_bytes() == 0 { Micros::MAX } else { now_us + self.timers.pace_us };
+        Ok(held_due_us.min(if is_filling { self.cut_due_us } else { Micros::MAX }))
+    }
+
+    fn send_batch(&mut self, batch: PackedBatch, list_price: u32, out: &mut Outbox) -> Result<(), Halt> {
+        assert!(self.batch_store.store(&batch)?, "a lane has one batch at each place");
+        self.pass_on(&batch, list_price);
+        out.multicast(self.peers(), ToWorker::Batch { batch, list_price });
+        Ok(())
+    }
+
+    fn send_heavy_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<(), Halt> {
+        loop {
+            let links = self.linked_peers.iter().map(|&it| out.queues().bulk(NodeId::Worker(it, self.shard)));
+            let Some((batch, list_price)) = self.heavy_queue.pop(now_us, links) else { return Ok(()) };
+            self.peers().for_each(|peer| out.queues_mut().add_bulk(peer, batch.0.body.len() as u64));
+            self.send_batch(batch, list_price, out)?;
+        }
     }
 
     /// Tells the primary what has been synced and what has arrived, if anything has.
@@ -512,6 +537,7 @@ impl Worker {
         self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
         let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, oldest_us));
+        let backlog_us = backlog_us.max(self.heavy_queue.backlog_us(now_us, &self.timers));
         let load @ (backlog_ms, is_throttling) =
             ((backlog_us / 1_000).try_into().unwrap_or(u16::MAX), self.intake.admission.is_limiting());
         if std::mem::replace(&mut self.load_told, load) != load {
@@ -676,6 +702,7 @@ impl Machine for Worker {
             self.health.lag_us(now.mono_us, &self.intake.authors) as f64 / 1e6,
         );
         status.add("turn_lateness_seconds", &[], self.lateness.late_us() as f64 / 1e6);
+        status.add("heavy_queue_bytes", &[], self.heavy_queue.held_bytes() as f64);
         status.add("missing_batches", &[], missing as f64);
         self.intake.arrivals.gateways.report(&mut status);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);

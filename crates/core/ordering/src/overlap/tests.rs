@@ -6,7 +6,7 @@ use tidewater_policy::timers::Timers;
 use tidewater_store::FakeDisk;
 use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term};
 use tidewater_types::venue::Layout;
-use tidewater_types::vertex::{Echo, Gossip, Vertex};
+use tidewater_types::vertex::{Echo, Gossip, Vertex, Watermark};
 use tidewater_types::{Incarnation, REPLICAS, ReplicaId, Shard};
 
 use super::*;
@@ -128,4 +128,36 @@ fn seals_wait_longer_for_a_trailing_worker_while_the_executors_are_full_and_afte
     assert_eq!(anchor.constants.lane_patience_us, full_patience_us);
     calm.view.chain.restart_from(anchor);
     assert_eq!(calm.anchor().constants.lane_patience_us, full_patience_us);
+}
+
+#[test]
+fn heavy_batches_that_wait_at_their_authors_are_a_flood_while_they_move_and_fill_the_venue_at_four() {
+    for (authors, cut, has_moved, expected) in [
+        (1, 15, true, [false, false]),
+        (1, 500, true, [true, false]),
+        (4, 500, true, [true, true]),
+        (4, 500, false, [false, false]),
+    ] {
+        let Rig { now_us, view } = Rig::new(0, 0, Pressure::default());
+        let vertices = Vec::from_iter(ReplicaId::all().map(|replica| {
+            let mut vertex = vertex(replica, &view);
+            ReplicaId::all().for_each(|replica| {
+                vertex.receipts.raise(LaneId { replica, ..LANE }, Tip { seq: 10, digest: 0 })
+            });
+            let mut seqs = [0; 3];
+            seqs[LaneKind::Heavy as usize] = if replica.0 < authors { cut } else { 10 };
+            Vertex { watermarks: vec![Watermark { seqs, ..Watermark::default() }], ..vertex }
+        }));
+        let (mut overlap, linked) =
+            (Overlap::new(now_us, &view), std::array::from_fn(|it| Some(&vertices[it])));
+        let then_us = now_us + if has_moved { PACE_US } else { view.timers.lagging_us };
+        for now_us in [now_us, then_us] {
+            overlap.advance(now_us, &view, &linked, Pressure::default(), None);
+        }
+        assert_eq!(
+            [overlap.is_flooded(then_us, Pressure::default()), overlap.is_full()],
+            expected,
+            "{authors} {cut} {has_moved}"
+        );
+    }
 }

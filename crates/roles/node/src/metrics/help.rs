@@ -116,6 +116,7 @@ markets_halted               Markets that the operator has halted
 markets_open                 Markets that are not halted, and have a fresh price
 markets_reduce_only          Those of the open markets that take only closing orders
 markets_stale                Markets that are not halted, and lack a fresh price
+heavy_queue_bytes            Heavy senders' batches that wait at this worker for its links or the disks
 missing_batches              Committed batches that this worker has yet to fetch
 negative_equity_accounts     Accounts that owe more than they hold
 oldest_anchor                The index of the oldest anchor in the log

@@ -277,8 +277,7 @@ fn known_issue_a_loss_of_one_percent_is_hardly_felt() {
 }
 
 #[test]
-#[should_panic(expected = "it collapsed")]
-fn known_issue_a_loss_of_one_percent_with_reno_is_no_collapse() {
+fn a_loss_of_one_percent_with_reno_is_no_collapse() {
     Conditions { loss_percent: 1.0, congestion: Congestion::Reno, ..CLEAN }.assert_no_collapse();
 }
 
@@ -288,15 +287,26 @@ fn a_loss_of_five_percent_is_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "it collapsed")]
-fn known_issue_links_of_100_mbit_are_no_collapse() {
+fn links_of_100_mbit_are_no_collapse() {
     Conditions { link_bytes_per_s: Some(100 * MBIT), ..CLEAN }.assert_no_collapse();
 }
 
 #[test]
-#[should_panic(expected = "it collapsed")]
-fn known_issue_a_lasting_flood_on_links_of_100_mbit_is_no_collapse() {
+fn a_lasting_flood_on_links_of_100_mbit_is_no_collapse() {
     Conditions { link_bytes_per_s: Some(100 * MBIT), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+fn a_lasting_flood_with_reno_is_no_collapse() {
+    Conditions { loss_percent: 1.0, congestion: Congestion::Reno, burst_ms: 3_000, ..CLEAN }
+        .assert_no_collapse();
+}
+
+/// The archive falls behind in the burst, and keeps the disks full for seconds after it.
+#[test]
+#[should_panic(expected = "it was not calm again")]
+fn known_issue_slow_disks_are_no_collapse() {
+    Conditions { disk_bytes_per_s: Some(30_000_000), ..CLEAN }.assert_no_collapse();
 }
 
 #[test]

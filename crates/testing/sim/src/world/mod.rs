@@ -42,7 +42,7 @@ enum Event {
     Connect { peer: Index },
     Call(ConnectionId, Call),
     Poll,
-    DiskDone { boot: u32 },
+    DiskDone { boot: u32, left_bytes: u64 },
     Start { boot: u32 },
 }
 
@@ -208,7 +208,11 @@ impl<'a> World<'a> {
             Event::Connect { peer } => self.connect(index, peer),
             Event::Call(connection, call) => self.call(index, connection, call),
             Event::Poll if node.poll_due_us == now_us => return self.poll(index),
-            Event::DiskDone { boot } if boot == node.boot => {
+            Event::DiskDone { boot, left_bytes: bytes @ 1.. } if boot == node.boot => {
+                let (takes_us, left_bytes) = self.volumes[node.site.index()].write(now_us, bytes);
+                self.agenda.add(now_us + takes_us, (index, Event::DiskDone { boot, left_bytes }));
+            }
+            Event::DiskDone { boot, .. } if boot == node.boot => {
                 node.disk.step();
                 node.disk_busy = false;
                 self.poll_by(now_us, index);
@@ -387,12 +391,12 @@ impl<'a> World<'a> {
             }
             let bytes = node.disk.take_bytes_to_write();
             let volume = node.id.replica().map(|replica| &mut self.volumes[replica.index()]);
-            let queued_us = volume.map_or(0, |volume| volume.write(now_us, bytes));
+            let (queued_us, left_bytes) = volume.map_or((0, 0), |volume| volume.write(now_us, bytes));
             let takes_us = LEAST_SYNC_US
                 + queued_us
                 + slow_us
                 + self.random.random_range(0..=self.scenario.jitter_us / 2);
-            self.agenda.add(now_us + takes_us, (index, Event::DiskDone { boot: node.boot }));
+            self.agenda.add(now_us + takes_us, (index, Event::DiskDone { boot: node.boot, left_bytes }));
         }
     }
 

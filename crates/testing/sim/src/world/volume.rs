@@ -2,6 +2,9 @@
 
 use tidewater_types::Micros;
 
+/// A longer write takes turns with those of the replica's other nodes.
+const PIECE_BYTES: u64 = 256 << 10;
+
 #[derive(Default)]
 pub struct Volume {
     bytes_per_s: u64,
@@ -14,12 +17,13 @@ impl Volume {
         (self.bytes_per_s, self.capped_until_us) = (bytes_per_s, until_us);
     }
 
-    /// How long a write takes, behind those of the replica's other nodes.
-    pub(super) fn write(&mut self, now_us: Micros, bytes: u64) -> Micros {
+    /// Begins a write. Returns how long its first piece takes, and how many bytes are then left.
+    pub(super) fn write(&mut self, now_us: Micros, bytes: u64) -> (Micros, u64) {
         if now_us >= self.capped_until_us || bytes == 0 {
-            return 0;
+            return (0, 0);
         }
-        self.free_us = self.free_us.max(now_us) + bytes * 1_000_000 / self.bytes_per_s;
-        self.free_us.min(self.capped_until_us) - now_us
+        let piece_bytes = bytes.min(PIECE_BYTES);
+        self.free_us = self.free_us.max(now_us) + piece_bytes * 1_000_000 / self.bytes_per_s;
+        (self.free_us.min(self.capped_until_us) - now_us, bytes - piece_bytes)
     }
 }

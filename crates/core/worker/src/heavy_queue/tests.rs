@@ -1,0 +1,132 @@
+//! One author's heavy lane, on links and disks of given rates. Rates are in bytes a microsecond.
+
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
+use tidewater_types::{Incarnation, Shard};
+
+use super::*;
+
+const PACE_US: Micros = 2_000;
+const ROUND_TRIP_US: Micros = 20_000;
+const LANE: LaneId =
+    LaneId { shard: Shard(0), replica: ReplicaId(0), kind: LaneKind::Heavy, incarnation: Incarnation(1) };
+const FAST: u64 = 1_000;
+
+#[derive(Clone, Copy)]
+struct Venue {
+    offered: u64,
+    links: [u64; REPLICAS - 1],
+    disks: u64,
+    /// Added to every receipt, whatever the load.
+    late_us: Micros,
+}
+
+const QUICK: Venue = Venue { offered: 5, links: [FAST; 6], disks: FAST, late_us: 0 };
+
+#[derive(Debug, Default)]
+struct Run {
+    most_held_bytes: u64,
+    /// In the last second: the rate at which batches left, and their longest waits for any link and for a disk.
+    rate: f64,
+    links_us: Micros,
+    disks_us: Micros,
+    backlog_us: Micros,
+}
+
+/// Plays two seconds.
+fn play(venue: Venue) -> Run {
+    let round_trips_us =
+        (0..3).map(|a| (0..3).map(|b| if a == b { 0 } else { ROUND_TRIP_US }).collect()).collect();
+    let layout = Layout { shards: 1, regions: [0, 0, 0, 1, 1, 2, 2], round_trips_us, pace_us: PACE_US };
+    let (mut queue, timers, mut run) =
+        (HeavyQueue::new(LANE.replica, &layout), Timers::of(&layout), Run::default());
+    let (mut links_free_us, mut disks_free_us, bytes) = ([0; 6], 0, venue.offered * PACE_US);
+    // For each batch that has left: when each replica's receipt comes.
+    let mut receipts_us = Vec::<[Micros; REPLICAS]>::new();
+    for (seq, now_us) in (1..).zip((PACE_US..2_000_000).step_by(PACE_US as usize)) {
+        let held =
+            std::array::from_fn(|replica| receipts_us.partition_point(|it| it[replica] <= now_us) as u64);
+        let listed = LaneProgress {
+            lane: LANE,
+            floor: Tip::default(),
+            committed: Some(0),
+            has_ended: false,
+            proposed: 0,
+            held,
+        };
+        queue.follow(now_us, &listed, held[0], &timers);
+        let batch =
+            Batch::new(LANE, 0, Tip { seq: seq - 1, digest: 0 }, None, vec![0; bytes as usize].into());
+        queue.push(now_us, PackedBatch(batch), 0);
+        loop {
+            let links = (0..6).map(|peer| {
+                let (mut link, rate) = (SendQueue::default(), venue.links[peer]);
+                let queued_bytes = (links_free_us[peer] + ROUND_TRIP_US).saturating_sub(now_us) * rate;
+                link.measure(now_us, queued_bytes, 0, rate * ROUND_TRIP_US);
+                link
+            });
+            if queue.pop(now_us, links).is_none() {
+                break;
+            }
+            disks_free_us = disks_free_us.max(now_us) + bytes / venue.disks;
+            let mut receipts = [disks_free_us; REPLICAS];
+            for (peer, free_us) in links_free_us.iter_mut().enumerate() {
+                *free_us = now_us.max(*free_us) + bytes / venue.links[peer];
+                receipts[peer + 1] = disks_free_us.max(*free_us) + ROUND_TRIP_US + venue.late_us;
+            }
+            receipts_us.push(receipts);
+            if now_us >= 1_000_000 {
+                run.rate += bytes as f64 / 1e6;
+                run.links_us = links_free_us.iter().fold(run.links_us, |most, it| most.max(it - now_us));
+                run.disks_us = run.disks_us.max(disks_free_us - now_us);
+            }
+        }
+        run.most_held_bytes = run.most_held_bytes.max(queue.held_bytes());
+        run.backlog_us = queue.backlog_us(now_us, &timers);
+    }
+    run
+}
+
+#[test]
+fn a_burst_that_links_and_disks_carry_never_waits() {
+    for offered in [5, 20] {
+        assert_eq!(play(Venue { offered, ..QUICK }).most_held_bytes, 0, "at {offered}");
+    }
+}
+
+#[test]
+fn slow_links_are_kept_busy_with_short_queues_and_the_rest_is_the_backlog() {
+    let run = play(Venue { offered: 4, links: [FAST, FAST, 2, 2, 2, 2], ..QUICK });
+    assert!(run.rate > 1.9 && run.links_us < 30_000, "{run:?}");
+    assert!((1_700_000..2_300_000).contains(&run.backlog_us), "{run:?}");
+}
+
+#[test]
+fn links_that_are_a_little_slower_than_a_quorums_are_not_left_behind() {
+    let run = play(Venue { offered: 10, links: [FAST, FAST, 3, 3, 2, 2], ..QUICK });
+    assert!(run.rate > 1.9 && run.links_us < 100_000, "{run:?}");
+}
+
+#[test]
+fn three_very_slow_links_do_not_set_the_rate() {
+    assert_eq!(play(Venue { offered: 20, links: [FAST, FAST, FAST, 1, 1, 1], ..QUICK }).most_held_bytes, 0);
+    let run = play(Venue { offered: 20, links: [FAST, FAST, 10, 1, 1, 1], ..QUICK });
+    assert!(run.rate > 9.5, "{run:?}");
+}
+
+#[test]
+fn slow_disks_are_kept_busy_with_a_queue_of_one_round() {
+    let run = play(Venue { disks: 2, ..QUICK });
+    assert!(run.rate > 1.9 && run.disks_us < 70_000 && run.backlog_us > 2_000_000, "{run:?}");
+}
+
+#[test]
+fn receipts_that_are_late_at_any_load_do_not_shut_the_window() {
+    let run = play(Venue { offered: 2, late_us: 150_000, ..QUICK });
+    assert_eq!(run.most_held_bytes, 0, "{run:?}");
+}
+
+#[test]
+fn a_queue_that_lacks_a_quorum_is_no_backlog() {
+    let run = play(Venue { late_us: 10_000_000, ..QUICK });
+    assert!(run.most_held_bytes > 0 && run.backlog_us == 0, "{run:?}");
+}
