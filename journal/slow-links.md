@@ -72,6 +72,16 @@ The venue no longer collapses, but the last two runs show a loop that the simula
 region's executors fall behind, so its gateways use far ones. The notices of a burst then fill that link, and headers wait behind them. The gateway moves on, about
 ten times a second, and looks up all its keys at each move. The copies that it gives up as in doubt are what take 10.5 s, since the load generator asks about them at their deadline.
 
+### The same rule for notices
+
+[A patch](held-notices.patch) to 0c9a33b5 carries the rule to the links between executors and gateways. While one is behind, only headers and quiet cancels' notices go at once.
+The attached executor holds the rest, a shadow leaves them out, and look-ups are answered as there is room. It also counts several windows on a link whose round trip is
+shorter than a busy thread's turn. Its five tests pass, and fail without it.
+
+It is not in, because I could not show its gain. In one run with it, 284 MB went between regions, and quiet cancels' p99 in bursts was 513 ms. The makers' was 4.2 s, and 193,000 of
+their copies were answered as in doubt. Other programs used 11 cores then, and 18 in the run without it, whose cancels took 400 ms even at the median. So the two say nothing of each other.
+Try it again on a quiet machine, now that heavy batches wait at their authors: the third region may no longer fall behind at all.
+
 ## Options that were not built
 
 | option | why not |
@@ -86,4 +96,4 @@ ten times a second, and looks up all its keys at each move. The copies that it g
 ## Congestion control
 
 Every link asks for BBR, which any process may choose once its module is loaded, and the systemd unit loads it. `status` warns of links to other machines that did not get it.
-Asking costs nothing where it is the default already. I did not time BBR against CUBIC on clean links.
+I did not time BBR against CUBIC on clean links.
