@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and what went wrong.
 Entries describe the build of their day, in its words. [The manual](../README.md#documentation) describes today's.
 
-Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
+Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0e7f5e17, and 0.5.0 is ea6f509f.
 
 [bugs/](bugs/README.md) lists the bugs, each of which has an entry of its own.
 
@@ -23,12 +23,15 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | A restart while only four replicas are left | [striking-out](striking-out.md) |
 | When the clock may leap, now that it never goes back | [clock-never-goes-back](clock-never-goes-back.md) |
 | A seal says for how long makers could not cancel | [outage-in-the-seal](outage-in-the-seal.md) |
+| The operator names the venue's history, and nodes no longer guess it | [planned-forced-starts](planned-forced-starts.md) |
+| One rule keeps fetches and resends off links that are behind | [slow-links](slow-links.md) |
 | Where an executor gets its batches | [sources-of-batches](sources-of-batches.md) |
 
 ## Admission and overload
 
 | decision | entry |
 |---|---|
+| One rule for capacity, with links and disks | [one-rule-for-capacity](one-rule-for-capacity.md) |
 | How workers find each holder's share | [admission-control](admission-control.md) |
 | The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
 | The engine keeps each holder's debt | [the-ledger](the-ledger.md) |
@@ -78,6 +81,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 
 | decision | entry |
 |---|---|
+| How a read sees every confirmed write | [read-index](read-index.md) |
+| Cancelling a chain of replaces | [a-chains-cancel](a-chains-cancel.md) |
 | When to leave a peer | [gateway-failover](gateway-failover.md) |
 | Orders after a region is lost | [lost-region](lost-region.md) |
 | How long to wait for a slow gateway | [slow-gateways](slow-gateways.md) |
@@ -124,6 +129,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
 | Changing the rules of a released engine | [rules-3](rules-3.md) |
 | Fixing the rules of a venue that trades | [rules-5](rules-5.md) |
+| Freezing 0.5.0's engine, and the fixes of rules 6 | [rules-6](rules-6.md) |
+| Leaving rules 4 without harming a venue that runs on them | [leaving-rules-4](leaving-rules-4.md) |
 | Freezing old rules by copy | [frozen-rules](frozen-rules.md) |
 | Upgrading while the venue trades | [live-upgrade](live-upgrade.md) |
 
@@ -142,6 +149,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | One engine thread or several | [engine-threads](engine-threads.md) |
 | Making a cancel cheaper | [cheaper-cancels](cheaper-cancels.md), [leaner-cancels](leaner-cancels.md) |
 | A build for experiments, and timing against the release | [quick-builds](quick-builds.md) |
+| Where a message's time goes, and what measuring it costs | [stage-timings](stage-timings.md) |
 | Measuring the engine by instructions | [counting-instructions](counting-instructions.md) |
 | Tuning the executor | [real-traffic](real-traffic.md), [executor-costs](executor-costs.md) |
 | Keeping the seal short | [short-seals](short-seals.md) |
@@ -164,6 +172,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 |---|---|
 | The simulator's design, and what it found | [simulator](simulator.md) |
 | Judging the engine by the released one | [differential-test](differential-test.md) |
+| Testing on links that lose packets or carry only so much | [lossy-links](lossy-links.md) |
+| Why `bench` took a minute over its verdict | [quicker-verdicts](quicker-verdicts.md) |
 | Running the tests in minutes | [quick-tests](quick-tests.md) |
 | Checking promises from outside, at full load | [checker](checker.md) |
 | Generating load without distorting it | [load-generator](load-generator.md) |
