@@ -33,7 +33,7 @@ async def onboard(pool: Pool, random: Random) -> Troupe:
         steps = {"tick_micros": 10_000, "lot_micros": 1_000_000, "min_size": 1, "band_bps": 2000}
         terms = {"max_leverage": 20, "maker_fee_ppm": 100, "taker_fee_ppm": 400, "price": PRICE}
         await operate(pool, variant("ListMarket", Value(symbol=f"M{market}", **steps, **terms)))
-        await pool.perform(ORACLE, variant("Prices", [(market, PRICE)]))
+    await pool.perform(ORACLE, variant("Prices", [(market, PRICE) for market in MARKETS]))
     for deposit in [*DEPOSITS, None]:
         troupe.signers.append(signer := Signer(random.randbytes(32)))
         joined = await operate(pool, variant("Onboard", public_key=signer.public_key, weight=1))

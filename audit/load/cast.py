@@ -53,7 +53,7 @@ async def onboard(pool: Pool, random: Random) -> Cast:
             price=PRICE,
         )
         await operate(pool, variant("ListMarket", spec))
-        await pool.perform(ORACLE, variant("Prices", [(market, PRICE)]))
+    await pool.perform(ORACLE, variant("Prices", [(market, PRICE) for market in MARKETS]))
     for deposit in DEPOSITS:
         owner = await holder()
         opened = await operate(pool, variant("OpenAccount", owner=owner, deposit=deposit))
