@@ -43,10 +43,26 @@ heights twice, and this was the hard part.
 What is left: if a survivor's data and marks are both rolled back to just after the command, every other survivor's too, and no replica in reach knows of the epoch,
 the plan is carried out again. That is a second disaster, after which the manual asks for a new plan.
 
+## What the simulator draws
+
+`story/forced_starts.rs` kills, pauses, slows and cuts the replicas of a start as it is carried out, and plans again when they ask for that. Half the seeds first give
+another start up, whose machines return beside an emptied replica. Of 500 seeds, 46 needed a second plan.
+
+| rule taken out | test | seeds of 24 that fail |
+|---|---|---|
+| A second forced term needs four that have forgotten nothing | `a_survivor_that_was_cut_off_from_its_own_start` | 17 |
+| Survivors wait for each other's greetings | `a_survivor_that_missed_an_epoch` | 24 |
+
+One seed seemed to fork. The story had cut one pause short by another, which reordered a link, and a vertex was decoded against the wrong one before it.
+
 ## Venues that earlier releases forced
 
 Their files name epoch 0 or the last restore, and they trade in a later one. A node with a past stays where it is, so they roll as any other. A node with
-no past may follow a later epoch with the file's id, while that trades. That is the one guess left. It takes four strays that trade to mislead it, and it
-ends when `finalize` writes the history down. Two forced starts by 0.5.0 that share an epoch are not told apart as sources of a new one.
+no past may follow a later epoch with the file's id, if that trades or four primaries are in it. That is the one guess left. It takes four strays to
+mislead it, and it ends when `finalize` writes the history down. Three such replicas cannot readmit a fourth that has lost its marks too, since
+that is just what the strays did. Two forced starts by 0.5.0 that share an epoch are not told apart as sources of a new one.
+
+At first such a node followed only a history that traded, and had a past once any peer had told it of one. I had thought both gaps too rare to mend.
+[An independent test found them](bugs/ordering/empty-replica-missed-an-unplanned-epoch.md) within half an hour.
 
 A replica that missed such a start no longer follows by itself. It needs the file that `finalize` writes, or empty folders.

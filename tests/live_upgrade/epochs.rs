@@ -50,6 +50,12 @@ fn a_venue_that_the_last_release_restored_and_forced_is_upgraded_while_it_trades
     assert!(epoch > Epoch(10), "{epoch}");
     roll(venue, &traders, This);
     replace_machine(venue, of_replicas(&[6]));
+    // A cold start needs the empty ones, and nothing trades that they could follow.
+    venue.kill(|node| node.replica().is_some());
+    Vec::from_iter(venue.cluster.processes().filter(|&it| of_replicas(&[0, 1, 2, 3])(it)))
+        .into_iter()
+        .for_each(|node| venue.start(This, node, &[]));
+    replace_machine(venue, of_replicas(&[4, 5, 6]));
     venue.install(Last, of_replicas(&[5, 6]));
     venue.install(This, of_replicas(&[5, 6]));
 

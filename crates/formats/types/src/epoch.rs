@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::dag::{Anchor, Replicas};
-use crate::{Height, NodeId, UnixMillis};
+use crate::{Height, NodeId, QUORUM, REPLICAS, UnixMillis};
 
 /// Three centuries of blocks, at a hundred a second.
 const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -172,6 +172,24 @@ impl Plan {
     }
 }
 
+/// How a node with no past finds a venue that a release up to 0.5.0 has forced, until `finalize` names that epoch in the cluster
+/// file. It holds each primary's last greeting.
+#[derive(Clone, Default)]
+pub struct UnplannedEpochs([Option<Lineage>; REPLICAS]);
+
+impl UnplannedEpochs {
+    /// Notes a greeting. Returns a plan for its history, if `plan` admits that and it has a quorum: it trades, or four primaries
+    /// are in it, which may need this node for a cold start. Three could be strays.
+    pub fn hear(&mut self, plan: Plan, peer: NodeId, theirs: Lineage) -> Option<Plan> {
+        if let NodeId::Primary(replica) = peer {
+            self.0[replica.index()] = theirs.begun.then_some(theirs);
+        }
+        let has_a_quorum =
+            theirs.is_live || self.0.iter().flatten().filter(|it| it.is_with(theirs)).count() >= QUORUM;
+        (plan.admits(theirs) && has_a_quorum).then_some(Plan { epoch: theirs.epoch, ..plan })
+    }
+}
+
 impl Lineage {
     pub fn is_with(self, other: Self) -> bool {
         (self.epoch, self.plan) == (other.epoch, other.plan)
@@ -237,9 +255,7 @@ impl Lineage {
                 if theirs.since <= self.epoch { Self { since: self.since, ..afresh } } else { afresh }
             }
             (NodeId::Worker(..) | NodeId::Executor(_), _) => self,
-            _ if !theirs.begun || !plan.admits(theirs) => self,
-            // Nobody has vouched for a start that an earlier release forced. Only a node with no past may follow one, if it trades.
-            _ if theirs.epoch == plan.epoch || theirs.is_live && !self.begun => afresh,
+            _ if theirs.begun && plan.lineage().is_with(theirs) => afresh,
             _ => self,
         }
     }

@@ -1,4 +1,4 @@
-use tidewater_types::epoch::{Lineage, Plan};
+use tidewater_types::epoch::{Lineage, Plan, UnplannedEpochs};
 use tidewater_types::{Epoch, FollowerId, GatewayId, Height, NodeId, ReplicaId, Shard};
 
 #[test]
@@ -67,15 +67,22 @@ fn an_old_cluster_file_takes_no_node_back() {
 }
 
 #[test]
-fn only_a_node_with_no_past_follows_a_start_that_an_earlier_release_forced_and_only_while_that_trades() {
-    let (plan, unplanned) = (Plan::default(), trading(1, 0));
-    for me in [PRIMARY, GATEWAY, FOLLOWER] {
-        assert!(follows(me, Lineage::default(), plan, unplanned));
-        assert!(!follows(me, Lineage::default(), plan, Lineage { is_live: false, ..unplanned }));
-        assert!(!follows(me, trading(0, 0), plan, unplanned));
-        // Once `finalize` has written it down.
-        assert!(follows(me, trading(0, 0), forced(1, 0), unplanned));
+fn a_start_that_an_earlier_release_forced_is_found_only_if_it_trades_or_has_four_primaries() {
+    let (unplanned, primary) = (trading(1, 0), |it| NodeId::Primary(ReplicaId(it)));
+    let found = |plan, peers: &[u8], theirs| {
+        let mut epochs = UnplannedEpochs::default();
+        peers.iter().filter_map(|&it| epochs.hear(plan, primary(it), theirs)).last()
+    };
+    let (plan, stopped) = (Plan::default(), Lineage { is_live: false, ..unplanned });
+    assert_eq!(found(plan, &[1, 2, 3, 3], stopped), None);
+    assert_eq!(found(forced(0, 0), &[1, 2, 3, 4], unplanned), None);
+    assert_eq!(found(plan, &[1, 2, 3, 4], trading(1, 7)), None);
+    for found in [found(plan, &[1], unplanned), found(plan, &[1, 2, 3, 4], stopped)] {
+        assert!(follows(PRIMARY, Lineage::default(), found.unwrap(), stopped));
     }
+    // A node with a past waits until `finalize` has written it down.
+    assert!(!follows(PRIMARY, trading(0, 0), plan, unplanned));
+    assert!(follows(PRIMARY, trading(0, 0), forced(1, 0), unplanned));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tidewater_config::ClusterFile;
 use tidewater_feeds::Relay;
 use tidewater_net::mono_us;
 use tidewater_ordering::Primary;
-use tidewater_types::epoch::{EpochTag, Lineage, Plan};
+use tidewater_types::epoch::{EpochTag, Lineage, Plan, UnplannedEpochs};
 use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
@@ -34,6 +34,9 @@ pub(crate) struct Epochs {
     pub lineage: Lineage,
     /// As the cluster file now says.
     pub plan: Plan,
+    /// A primary has one while its log is whole. Any other node has, if it knew of the venue's when it started.
+    has_a_past: bool,
+    unplanned: UnplannedEpochs,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
     /// Likewise. See [`Lineage::is_live`].
@@ -73,6 +76,8 @@ impl Epochs {
                 data: data.clone(),
                 lineage,
                 plan,
+                has_a_past: lineage.begun,
+                unplanned: UnplannedEpochs::default(),
                 shared: shared.clone(),
                 is_live: is_live.clone(),
                 unread: Vec::new(),
@@ -86,7 +91,8 @@ impl Epochs {
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
-        let lineage = self.lineage.after_hearing(self.plan, self.node, peer, theirs);
+        let found = self.unplanned.hear(self.plan, peer, theirs).filter(|_| !self.has_a_past);
+        let lineage = self.lineage.after_hearing(found.unwrap_or(self.plan), self.node, peer, theirs);
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
@@ -128,6 +134,7 @@ impl Epochs {
     /// Takes in what a primary's turn has changed.
     fn follow(&mut self, primary: &Primary) -> Result<()> {
         self.is_live.store(primary.is_live(mono_us()), Ordering::Relaxed);
+        self.has_a_past = primary.has_its_data();
         primary.epoch().map_or(Ok(()), |commit| self.follow_commits(commit))
     }
 

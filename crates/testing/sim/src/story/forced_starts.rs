@@ -175,7 +175,10 @@ impl Story<'_> {
         has_restarted: bool,
     ) -> Result<bool, Failure> {
         let Err(failure) = self.await_replicas(replicas) else { return Ok(true) };
-        let lacks_a_quorum = replicas.iter().all(|&it| self.complaint_of(it).starts_with("a leader: "));
+        let lacks_a_quorum = replicas
+            .iter()
+            .map(|&it| self.complaint_of(it))
+            .all(|it| it.starts_with("a leader: ") || it.starts_with("the seventh replica"));
         if has_restarted && lacks_a_quorum && failure.contains("to catch up") {
             Ok(false)
         } else {
