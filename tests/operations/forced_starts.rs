@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpStream;
 
-use tidewater_types::{Epoch, FollowerId, GatewayId, NodeId};
+use tidewater_types::{Epoch, FollowerId, GatewayId, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, in_replicas, init};
 use crate::history::primary;
@@ -88,15 +88,24 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
     venue.await_problem("volume is not mounted");
     venue.assert_no_venue_begins();
     venue.stop(|_| true);
-    venue.force(&[0, 1, 2], &[3]);
-    venue.start(in_replicas(&[0, 1, 2, 3]));
-    venue.await_problem("named as a survivor and its log is empty");
-    venue.stop(|_| true);
+    assert!(
+        fail(venue.folder_of(primary(0)).path(), "force-start").contains("has started with an empty folder")
+    );
 
     for number in 0..3 {
         fs::remove_dir_all(data(&venue, number, "data")).unwrap();
         fs::rename(data(&venue, number, "unmounted"), data(&venue, number, "data")).unwrap();
     }
+    venue.force(&[0, 1, 2], &[3]);
+
+    // One worker's own disk goes missing after the command.
+    let worker = NodeId::Worker(ReplicaId(0), Shard(0));
+    let (own, aside) = (venue.folder_of(worker).data(worker), data(&venue, 0, "aside"));
+    fs::rename(&own, &aside).unwrap();
+    venue.start(|node| node == worker || node == primary(0));
+    venue.await_problem("worker-0-0 is of a survivor, but has started with an empty folder");
+    venue.stop(|_| true);
+    fs::remove_dir_all(&own).and_then(|()| fs::rename(&aside, &own)).unwrap();
     venue.trade_with(&[0, 1, 2, 3]);
     let (balance, height) = venue.account();
     assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(2)));

@@ -6,6 +6,7 @@
 | A slow link was taken for a failed peer, and got more traffic | [slow-links-got-more-traffic](slow-links-got-more-traffic.md) |
 | Machines of an abandoned forced start traded beside the venue | [strays-took-in-an-empty-replica](strays-took-in-an-empty-replica.md) |
 | An empty replica did not find an epoch that 0.5.0 had forced | [empty-replica-missed-an-unplanned-epoch](empty-replica-missed-an-unplanned-epoch.md) |
+| A forced start went on without a survivor's unmounted disk | [survivor-started-without-its-disk](survivor-started-without-its-disk.md) |
 | After a restore that undid `finalize`, one absent host stopped every gateway | [absent-host-stopped-a-restored-venue](absent-host-stopped-a-restored-venue.md) |
 | After a restore to 0.4.0 itself, an absent host still stopped every gateway | [absent-host-stopped-released-gateways](absent-host-stopped-released-gateways.md) |
 | Six replicas waited for a seventh that had a bad sector, and it waited for them | [bad-sector-in-the-seventh](bad-sector-in-the-seventh.md) |

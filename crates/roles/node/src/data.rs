@@ -21,6 +21,8 @@ const EPOCH_PREFIX: &str = "epoch-";
 const RULES_PREFIX: &str = "needs-rules-";
 /// It is no content, so no backup copies it and no epoch sets it aside.
 const ARCHIVE_MARK: &str = ".archive";
+/// A primary or a worker found its folder new, and has not caught up since. Its real disk may only be unmounted. It is no content.
+const STARTED_EMPTY: &str = ".started-empty";
 pub(crate) const DISCARDED_PREFIX: &str = "discarded-epoch-";
 /// Files gather here on their way to a `discarded-epoch-` folder, so that a crash splits nothing.
 const DISCARDING: &str = "discarding";
@@ -72,6 +74,11 @@ impl Data {
 
     pub(crate) fn is_empty(&self) -> Result<bool> {
         Ok(contents(&self.path).with_context(|| self.unreadable())?.is_empty())
+    }
+
+    /// Whether no node has used the folder.
+    pub(crate) fn is_new(&self) -> Result<bool> {
+        Ok(self.is_empty()? && !self.path.join(&self.owner).exists())
     }
 
     fn unreadable(&self) -> String {
@@ -134,6 +141,11 @@ impl Data {
         };
         discard().with_context(|| format!("cannot set aside the data in {}", self.path.display()))
     }
+}
+
+/// See [`STARTED_EMPTY`].
+pub(crate) fn empty_start_mark(folder: &Path) -> PathBuf {
+    folder.join(STARTED_EMPTY)
 }
 
 /// Marks the folder of an archive. Fails if a follower that is none has that mark, since it would delete old blocks.

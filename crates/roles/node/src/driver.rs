@@ -20,6 +20,7 @@ use crate::stop::Stop;
 use crate::{Finalize, roll_call};
 
 const MAX_REQUESTS: usize = 64;
+const LOOK_EVERY_US: Micros = 1_000_000;
 
 enum Request {
     Status(oneshot::Sender<Status>),
@@ -90,6 +91,8 @@ pub(crate) struct Driver {
     requests: Receiver<Request>,
     cluster: watch::Sender<ClusterFile>,
     members_digest: u32,
+    /// When next to see whether a node that started empty has caught up.
+    look_us: Micros,
     guard: Guard,
     pub turns: Arc<Turns>,
     /// The machine is on another thread, which records its own turns.
@@ -146,6 +149,7 @@ impl Driver {
                 requests,
                 cluster: current,
                 members_digest: cluster.members_digest(),
+                look_us: 0,
                 guard,
                 turns: Arc::default(),
                 is_lent: false,
@@ -168,6 +172,10 @@ impl Driver {
         let now = now();
         let deadline_us = machine.poll(now, &mut self.out)?;
         self.net.execute(&mut self.out);
+        if self.epochs.empty_start.is_some() && now.mono_us >= self.look_us {
+            self.look_us = now.mono_us + LOOK_EVERY_US;
+            machine.status(now).waiting_for.is_none().then(|| self.epochs.note_ready());
+        }
         while let Ok(request) = self.requests.try_recv() {
             match request {
                 Request::Status(answer) => drop(answer.send(self.status(machine, now))),
@@ -256,6 +264,7 @@ impl Driver {
             }
         } else {
             (self.hint, self.greeted) = Default::default();
+            self.epochs.note_ready();
         }
         (self.describe)(&mut status);
         let (rules, protocol) = (release::newest_rules().to_string(), Versions::spoken().to_string());
@@ -298,8 +307,7 @@ fn other_history(mine: Lineage, plan: Plan, greeted: &BTreeMap<NodeId, Lineage>)
     };
     Some(format!(
         "{peer} is in epoch {}{differs}. A node enters only the epoch that its cluster file names, which here is {}. Give \
-         every host the present file. If a node then stays out of the venue's epoch, stop it, and move its data and marks \
-         folders away",
+         every host the present file, and carry its plan out there. Delete no data: docs/recovery.md says what else to try",
         theirs.epoch, plan.epoch
     ))
 }

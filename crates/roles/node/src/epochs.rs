@@ -5,12 +5,14 @@
 
 pub(crate) mod set_aside;
 
+use std::fs::{self, File};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewater_config::ClusterFile;
 use tidewater_feeds::Relay;
 use tidewater_net::mono_us;
@@ -19,7 +21,7 @@ use tidewater_types::epoch::{EpochTag, Lineage, Plan, UnplannedEpochs};
 use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
-use crate::data::Data;
+use crate::data::{self, Data};
 use crate::driver::Driver;
 use crate::marks::Marks;
 use crate::shutdown::{Draining, Shutdown};
@@ -34,6 +36,8 @@ pub(crate) struct Epochs {
     pub lineage: Lineage,
     /// As the cluster file now says.
     pub plan: Plan,
+    /// See [`data::empty_start_mark`]. `None` once that is gone.
+    pub empty_start: Option<PathBuf>,
     /// A primary has one while its log is whole. Any other node has, if it knew of the venue's when it started.
     has_a_past: bool,
     unplanned: UnplannedEpochs,
@@ -55,6 +59,13 @@ impl Epochs {
         data.iter().try_for_each(Data::check_owner).map_err(Stop::for_good)?;
         let has_data =
             data.iter().try_fold(false, |any, it| it.is_empty().map(|is_empty| any || !is_empty))?;
+        let keeps_a_log = matches!(nodes[0], NodeId::Primary(_) | NodeId::Worker(..));
+        let empty_start = data.first().filter(|_| keeps_a_log).map(|it| data::empty_start_mark(&it.path));
+        if let Some(mark) = &empty_start
+            && data[0].is_new()?
+        {
+            File::create(mark).with_context(|| format!("cannot write {}", mark.display()))?;
+        }
         // What it takes from the file is not marked until that has begun, so a corrected file takes a gateway back.
         let plan = cluster.plan();
         let mut lineage = marks.lineage_with(&*data)?.under(plan, nodes[0], has_data);
@@ -76,6 +87,7 @@ impl Epochs {
                 data: data.clone(),
                 lineage,
                 plan,
+                empty_start: empty_start.clone().filter(|mark| node == nodes[0] && mark.exists()),
                 has_a_past: lineage.begun,
                 unplanned: UnplannedEpochs::default(),
                 shared: shared.clone(),
@@ -113,6 +125,13 @@ impl Epochs {
         // A gateway or a relay may be here only by the file before. One whose marks cannot be read goes by what it remembers.
         let lineage = self.marks.lineage().unwrap_or(self.lineage).under(plan, self.node, false);
         if lineage.is_with(self.lineage) { Ok(()) } else { Err(Stop::Restart(lineage.epoch).into()) }
+    }
+
+    /// The node has caught up, so its folder has all that any other disk of its own could.
+    pub(crate) fn note_ready(&mut self) {
+        if let Some(Err(error)) = self.empty_start.take().map(fs::remove_file) {
+            tracing::warn!(%error, "cannot remove the mark of an empty start");
+        }
     }
 
     fn start_afresh(&self, lineage: Lineage) -> Result<()> {

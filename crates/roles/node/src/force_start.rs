@@ -4,15 +4,24 @@
 //! marks each primary there as being in that epoch, with its data or without. Workers follow their primaries. No data is touched
 //! until a node starts.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::{ClusterFile, NamedEpoch};
+use tidewater_net::mono_us;
+use tidewater_types::dag::Replicas;
 use tidewater_types::epoch::{Lineage, Plan};
-use tidewater_types::{Epoch, NodeId, ReplicaId};
+use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::peer::Message;
+use tidewater_types::{Epoch, Micros, NodeId, ReplicaId};
 
 use crate::data::{self, Data};
+use crate::driver::Driver;
 use crate::marks::Marks;
 use crate::planning::{self, hand_over, nodes_here};
+use crate::stop::Stop;
 
+const ASK_AGAIN_US: Micros = 3_000_000;
 const PLAN_FIRST: &str =
     "Run `tidewater force-start --lost` in the operator's folder, and copy its cluster.toml here";
 
@@ -34,6 +43,7 @@ pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], used: Epoch) -> Result<Fo
         !survivors.is_empty(),
         "a forced start needs one replica's data. With none, use `tidewater restore`"
     );
+    check_disks(cluster, survivors.iter().map(|it| it.index()).collect())?;
     let here = stopped_primaries(cluster)?;
     here.iter().filter(|it| survivors.contains(&it.replica)).try_for_each(Stopped::check_data)?;
     let known = here.iter().map(|it| it.lineage.epoch).fold(used, Epoch::max);
@@ -53,6 +63,7 @@ pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], used: Epoch) -> Result<Fo
 pub fn carry_out(cluster: &ClusterFile) -> Result<Forced> {
     let (plan, path) = (cluster.plan(), cluster.folder.cluster_file());
     ensure!(plan.survivors.count() > 0, "{} names no forced start. {PLAN_FIRST}", path.display());
+    check_disks(cluster, plan.survivors)?;
     let here = stopped_primaries(cluster)?;
     for primary @ Stopped { replica, lineage, .. } in &here {
         if lineage.epoch >= plan.epoch && !lineage.is_with(plan.lineage()) {
@@ -81,6 +92,56 @@ pub fn carry_out(cluster: &ClusterFile) -> Result<Forced> {
         }
     }
     mark(cluster.clone(), &here)
+}
+
+/// Fails if a primary or a worker of the `survivors` has started here without its data. It may have copied older data since.
+fn check_disks(cluster: &ClusterFile, survivors: Replicas) -> Result<()> {
+    let survives = |node: &NodeId| node.replica().is_some_and(|it| survivors.contains(it.index()));
+    for node in nodes_here(cluster).filter(survives) {
+        let mark = data::empty_start_mark(&cluster.folder.data(node));
+        ensure!(!mark.exists(), "{}", advice(node, &mark));
+    }
+    Ok(())
+}
+
+fn advice(node: NodeId, mark: &Path) -> String {
+    format!(
+        "{node} is of a survivor, but has started with an empty folder and not caught up since. Mount its disk. If that is \
+         gone, delete {}, and the start does without it",
+        mark.display()
+    )
+}
+
+/// Stands in for a survivor's worker that lacks its data, whose silence keeps the start from giving up the batches on its disk.
+struct AwaitsDisk(String);
+
+impl Machine for AwaitsDisk {
+    fn handle_message(&mut self, _: Now, _: NodeId, _: Message, _: &mut Outbox) {}
+
+    fn handle_link(&mut self, _: Now, _: NodeId, _: bool, _: &mut Outbox) {}
+
+    fn poll(&mut self, now: Now, _: &mut Outbox) -> Result<Micros, Halt> {
+        Ok(now.mono_us + ASK_AGAIN_US)
+    }
+
+    fn status(&self, _: Now) -> Status {
+        Status { waiting_for: Some(format!("its data: {}", self.0)), ..Status::default() }
+    }
+}
+
+/// Returns at once unless `worker` is such a one. Then it starts afresh after a while, since only a greeting says that the epoch has
+/// begun.
+pub(crate) fn await_disk(worker: NodeId, replica: ReplicaId, driver: &mut Driver) -> Result<()> {
+    let (mine, plan) = (driver.epochs.lineage, driver.epochs.plan);
+    let is_awaited = plan.survivors.contains(replica.index()) && mine.is_with(plan.lineage()) && !mine.begun;
+    let Some(mark) = driver.epochs.empty_start.as_ref().filter(|_| is_awaited) else { return Ok(()) };
+    let (mut machine, end_us) = (AwaitsDisk(advice(worker, mark)), mono_us() + ASK_AGAIN_US);
+    driver.out.dial(NodeId::Primary(replica));
+    while mono_us() < end_us && !driver.epochs.lineage.begun {
+        driver.settle(&mut machine)?;
+        driver.wait(&mut machine, end_us)?;
+    }
+    Err(Stop::Restart(mine.epoch).into())
 }
 
 fn stopped_primaries(cluster: &ClusterFile) -> Result<Vec<Stopped>> {

@@ -82,6 +82,7 @@ pub(crate) fn run(
             archivist::run((executor, archivist), bell, driver, shutdown)
         }
         NodeId::Worker(replica, shard) => {
+            crate::force_start::await_disk(node, replica, &mut driver)?;
             let disk = disk(&mut driver)?;
             let watched = disk.background_queue();
             let worker = Worker::open(replica, shard, layout, incarnation(), disk)
