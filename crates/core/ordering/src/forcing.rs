@@ -112,9 +112,10 @@ pub(crate) fn complaint(now_us: Micros, view: &View) -> Option<String> {
     }
     let epoch = history.plan.epoch;
     Some(match awaited(now_us, view).iter().next() {
-        Some(survivor) => {
-            format!("the forced start of epoch {epoch}, which needs primary-{survivor}, a survivor")
-        }
+        // One that is held is silent too, so this replica cannot tell which is missing.
+        Some(_) => format!(
+            "the survivors of the forced start of epoch {epoch}. Those that run say what they wait for"
+        ),
         None if in_reach >= QUORUM => {
             format!(
                 "a leader: a survivor must begin epoch {epoch}. If that lasts, see what the survivors wait for"
