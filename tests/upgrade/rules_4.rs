@@ -6,12 +6,17 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 use tidewater_cluster::status;
-use tidewater_types::{FollowerId, GatewayId, Height, NodeId, ReplicaId, Shard};
+use tidewater_types::action::Operation;
+use tidewater_types::admin::Admin;
+use tidewater_types::{
+    AccountId, Action, Effect, FollowerId, GatewayId, Height, Money, NodeId, Price, Rejection, ReplicaId,
+    SenderId, Shard,
+};
 
 use crate::given::Given;
 use crate::last_release::last_release;
 use crate::venue::{BINARY, Venue, eventually, spawn_node};
-use crate::{folder, remove, succeed, trade_on, verify_from_genesis};
+use crate::{ALICE, folder, remove, succeed, trade_on, verify_from_genesis};
 
 const NODES: [&str; 2] = ["executor-0", "follower-0"];
 
@@ -53,6 +58,25 @@ async fn a_venue_that_0_4_0_stopped() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_0_5_0_stopped_and_never_finalized() {
     opens_whole_and_is_finalized(folder!("rules-4-unfinalized.tar.xz")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finalize_recalls_the_payment_and_the_stop_that_0_4_0_did_not_note() {
+    let folder = folder!("rules-4-unnoted.tar.xz");
+    let (dir, account) = (folder.path(), AccountId(0));
+    let venue = Venue::start_nodes(dir).await;
+    await_rules(&venue, 5.0).await;
+    confirm_the_clock(&venue, dir).await;
+    succeed(dir, "finalize");
+
+    let credit = Admin::Credit { account, amount: Money(100_000_000), reference: "wire42".into() };
+    let again = venue.execute(SenderId::OPERATOR, Action::Operate(Operation::Admin(credit).into())).await;
+    assert_eq!(again.effect, Effect::Rejected(Rejection::ReferenceUsed));
+    venue.execute(ALICE, Action::DeadMan { at: Some(0) }).await;
+    let left = eventually("the switch", async || {
+        venue.sender(ALICE).open_orders(account).await.ok().filter(|it| it.len() < 2)
+    });
+    assert_eq!(Vec::from_iter(left.await.iter().map(|it| it.price)), [Price(9_950)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
