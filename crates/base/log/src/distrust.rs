@@ -5,7 +5,7 @@
 
 use tidewater_types::disk::{Disk, Ticket};
 
-/// An empty file beside the segments. Release 0.4.0 neither reads nor removes it, which errs on the safe side.
+/// An empty file beside the segments.
 pub const DISTRUST_MARK: &str = "not-caught-up";
 /// A rename is synced, and a removal is not.
 const LIFTED_MARK: &str = "not-caught-up.partial";

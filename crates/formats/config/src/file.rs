@@ -16,8 +16,6 @@ use crate::{Address, Error, Folder, check, durable, keys, read_text};
 
 /// The version of the file's format.
 pub const VERSION: u32 = 1;
-/// Tells release 0.4.0, which a venue may go back to, that a gateway is public unless it says `private = true`.
-const MINOR_VERSION: &str = "#:minor-version 1";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -175,7 +173,7 @@ impl ClusterFile {
         let path = folder.cluster_file();
         check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
         let text = toml::to_string(self).map_err(Error::at(&path))?;
-        durable::replace(&path, &format!("{MINOR_VERSION}\n{text}"))
+        durable::replace(&path, &text)
     }
 
     /// How many shards are to have holders.

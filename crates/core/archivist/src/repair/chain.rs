@@ -36,7 +36,7 @@ impl Intruded {
     }
 }
 
-/// What a node in `epoch` judges the files of its attempt by. Release 0.4.0 heeds no claim, so some may be a rival's only copy.
+/// What a node in `epoch` judges the files of its attempt by. Release 0.4.0 heeded no claim, so some may be a rival's only copy.
 #[derive(Clone, Copy)]
 pub struct OwnChain<'a> {
     pub epoch: Epoch,
