@@ -105,12 +105,19 @@ async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_burst
     };
 
     let (mut maker, mut views) = (Maker::join(&venue).await, Vec::new());
+    // When each burst began, and the maker's counts before it.
+    let mut rounds = Vec::new();
     for round in 0..10 {
         let began = Instant::now();
+        rounds.push((began, maker.ran, maker.throttled));
         maker.requote().await;
         while began.elapsed() < Duration::from_secs(1) {
             let view = look();
-            views.extend((round >= 5).then_some(view));
+            // The page averages over 5 s, so it is held to the outcomes of those. A stall makes them differ from the whole run's.
+            let first = rounds.iter().find(|(began, ..)| began.elapsed() < Duration::from_secs(5));
+            let (_, ran, throttled) = first.or(rounds.last()).unwrap();
+            let (ran, throttled) = (maker.ran - ran, maker.throttled - throttled);
+            views.extend((round >= 5).then_some((view, throttled / (throttled + ran))));
             sleep(Duration::from_millis(200)).await;
         }
     }
@@ -121,8 +128,7 @@ async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_burst
     let admitted = total(&venue, "admission_admitted_total", ("class", "make"));
     assert!((maker.ran..=maker.ran + 240.0).contains(&admitted), "{admitted}, but {} ran", maker.ran);
 
-    let part = maker.throttled / (maker.throttled + maker.ran);
-    for view in &views {
+    for (view, part) in &views {
         let of_makers = |list: &str| {
             let row = view[list].as_array().unwrap().iter().find(|it| it["class"] == "make");
             row.unwrap_or_else(|| panic!("no row in {}", view[list]))
