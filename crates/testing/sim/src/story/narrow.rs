@@ -302,10 +302,8 @@ fn a_lasting_flood_with_reno_is_no_collapse() {
         .assert_no_collapse();
 }
 
-/// The archive falls behind in the burst, and keeps the disks full for seconds after it.
 #[test]
-#[should_panic(expected = "it was not calm again")]
-fn known_issue_slow_disks_are_no_collapse() {
+fn slow_disks_are_no_collapse() {
     Conditions { disk_bytes_per_s: Some(30_000_000), ..CLEAN }.assert_no_collapse();
 }
 
