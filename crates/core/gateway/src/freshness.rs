@@ -105,7 +105,7 @@ fn reads_the_present(query: &Query) -> bool {
 fn changes_only_at_seals(query: &Query) -> bool {
     use PastQuery as P;
     match query {
-        Query::Fills { .. } | Query::Audit => true,
+        Query::Fills { .. } => true,
         Query::Market(_) => reads_the_past(query),
         Query::Past(past) => matches!(
             past,

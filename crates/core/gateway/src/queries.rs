@@ -89,6 +89,10 @@ impl Asked {
         }
     }
 
+    fn sent_id(&self, id: u64) -> u64 {
+        if self.shortcut == Shortcut::Taken { id | SHORTCUT_BIT } else { id }
+    }
+
     /// The answer about a record may be final without a confirmation, so that is tried first.
     fn awaits_a_confirmation(&self) -> bool {
         self.freshness.is_unconfirmed && self.shortcut == Shortcut::Closed
@@ -141,6 +145,15 @@ enum Shortcut {
     Open,
     Taken,
     Closed,
+}
+
+/// Marks the id of a query that takes its shortcut. The query may come back to the same node afterwards, whose late answer to
+/// the shortcut must not pass for a fresh one.
+const SHORTCUT_BIT: u64 = 1 << 63;
+
+/// The query's own id, from the one that an answer carries.
+pub fn unmarked(sent_id: u64) -> u64 {
+    sent_id & !SHORTCUT_BIT
 }
 
 /// The nodes that were lost while they held a query, which may be what ended them. After two it goes only to a node that
@@ -224,7 +237,7 @@ impl Queries {
     pub fn new(seed: u64) -> Self {
         Self {
             asked: BTreeMap::new(),
-            next_id: seed >> 1,
+            next_id: seed >> 2,
             route_from: 0,
             stuck_from: None,
             allowances: Map::default(),
@@ -319,9 +332,10 @@ impl Queries {
         Some(&mut allowance.in_flight[usize::from(is_lookup(&question.query))])
     }
 
-    /// Whether `id` is waiting for an answer from `node`.
-    pub fn is_with(&self, id: u64, node: NodeId) -> bool {
-        self.asked.get(&id).is_some_and(|asked| asked.sent_to == Some(node))
+    /// Whether the query that was sent as `sent_id` is waiting for that very answer from `node`.
+    pub fn is_with(&self, sent_id: u64, node: NodeId) -> bool {
+        let id = unmarked(sent_id);
+        self.asked.get(&id).is_some_and(|asked| asked.sent_to == Some(node) && asked.sent_id(id) == sent_id)
     }
 
     /// Takes `node`'s word that it has confirmed `id`, and returns who asked.
@@ -477,6 +491,7 @@ impl Queries {
                 continue;
             };
             asked.sent_to = Some(node);
+            let id = asked.sent_id(id);
             let Question { waiter, asker, holder, generation, ref query } = asked.question;
             let (asker, query) = (Identity { sender: asker, holder }, query.clone());
             let connection = waiter.connection().map_or(0, |connection| connection.0);

@@ -270,6 +270,12 @@ fn a_change_of_workers_in_an_overload_between_continents_is_fair() {
     assert_all_pass(50..56, tidewater_sim::change_shards_in_an_overload_between_continents);
 }
 
+/// A look-up leaves a slow executor and comes back to it, whose answer to the first try is then still on its way.
+#[test]
+fn a_late_answer_from_before_a_confirmation_is_not_taken_for_fresh() {
+    assert_all_pass(7_000_690..7_000_691, run);
+}
+
 /// A few in ten thousand. A change of timing moves them to other seeds. These two fail in a debug build as in a release.
 #[test]
 #[should_panic(expected = "and there was none")]

@@ -15,7 +15,7 @@ use tidewater_types::{Fate, Height, Key, Micros, NodeId, Refusal, SenderId, Unix
 use super::Gateway;
 use crate::copies::Word;
 use crate::pending::Ticket;
-use crate::queries::{Question, Waiter, is_final, shows_open_block};
+use crate::queries::{Question, Waiter, is_final, shows_open_block, unmarked};
 use crate::seen::Seen;
 
 /// The longest time between two polls, and so the grain of every timeout.
@@ -302,8 +302,10 @@ impl Machine for Gateway {
             | ToGateway::Confirmed { id, .. }
             | ToGateway::Unconfirmed { id }
                 if !self.queries.is_with(id, from) => {}
-            ToGateway::Answer { id, answer } => self.answered(now, from, id, answer, None),
-            ToGateway::View { id, answer, position } => self.answered(now, from, id, answer, Some(position)),
+            ToGateway::Answer { id, answer } => self.answered(now, from, unmarked(id), answer, None),
+            ToGateway::View { id, answer, position } => {
+                self.answered(now, from, unmarked(id), answer, Some(position))
+            }
             ToGateway::Confirmed { id, position } => {
                 if self.confirmed(from, id, position) {
                     self.queries.send_on(id);
