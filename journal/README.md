@@ -174,6 +174,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | Judging the engine by the released one | [differential-test](differential-test.md) |
 | Testing on links that lose packets or carry only so much | [lossy-links](lossy-links.md) |
 | Why `bench` took a minute over its verdict | [quicker-verdicts](quicker-verdicts.md) |
+| Tests that became weaker with rules 6, and how to restore them | [tests-changed-for-rules-6](tests-changed-for-rules-6.md) |
 | Running the tests in minutes | [quick-tests](quick-tests.md) |
 | Checking promises from outside, at full load | [checker](checker.md) |
 | Generating load without distorting it | [load-generator](load-generator.md) |

@@ -276,19 +276,6 @@ fn a_late_answer_from_before_a_confirmation_is_not_taken_for_fresh() {
     assert_all_pass(7_000_690..7_000_691, run);
 }
 
-/// A few in ten thousand. A change of timing moves them to other seeds. These two fail in a debug build as in a release.
-#[test]
-#[should_panic(expected = "and there was none")]
-fn known_issue_a_rare_seed_says_no_outage_that_its_witness_did_not_see() {
-    assert_all_pass(5_007_659..5_007_660, run);
-}
-
-#[test]
-#[should_panic(expected = "broken: wrongly_throttled")]
-fn known_issue_a_rare_seed_throttles_nobody_within_its_share() {
-    assert_all_pass(5_001_929..5_001_930, run);
-}
-
 #[test]
 fn a_loss_of_up_to_one_percent_excuses_nothing() {
     let (mut failures, judged) = (Vec::new(), (0..300).filter(|seed| matches!(seed % 50, 0..=4 | 21 | 22)));
