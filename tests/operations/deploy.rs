@@ -107,7 +107,9 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
 
 #[test]
 fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
-    let (_turn, venue) = (room_for_a_venue(), Deployment::new());
+    let (_turn, venue) = (room_for_a_venue(), Deployment::with_customer());
+    // A stage is exported once a trader's message has passed it.
+    succeed(venue.dir.path(), "cancel-all --as ann");
     crate::support::succeed(venue.dir.path(), r#"operator list-market A"B 100 --tick 1 --lot 1"#);
     crate::support::eventually("a mark, with its symbol escaped", || {
         venue.admin(NodeId::Primary(ReplicaId(0)), "metrics").1.contains(r#"market="A\"B"} 100"#)
