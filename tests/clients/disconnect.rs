@@ -61,3 +61,13 @@ async fn a_client_that_lives_through_finalize_keeps_its_orders_until_it_dies() {
     drop(maker);
     eventually("the sweep", async || watcher.account(ALICE).await.unwrap().open_orders == 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_armed_nothing_disarms_no_dead_ones_switch() {
+    let venue = Venue::start().await;
+    let (living, dying) = (venue.login("alice", 0).await, venue.login("alice", 3).await);
+    quote_under_a_switch(&dying).await;
+    drop(dying);
+    living.keep_on_disconnect().await.unwrap();
+    eventually("the sweep", async || living.account(ALICE).await.unwrap().open_orders == 0).await;
+}

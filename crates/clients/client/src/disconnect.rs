@@ -138,7 +138,12 @@ impl Sender {
         renewer.shutdown().await;
         _ = self.switch.covers.send_replace(Ok(UnixMillis::MAX));
         let Armed { plain, own } = &*self.switch.armed;
-        if !own.load(Relaxed) {
+        let has_armed = own.load(Relaxed) || plain.load(Relaxed);
+        if !has_armed {
+            self.ask_if_finalized().await;
+        }
+        // The plain form disarms every client's switch.
+        if !own.load(Relaxed) && (has_armed || !self.is_finalized()) {
             return self.execute(Action::DeadMan { at: None }).await;
         }
         let disarm = |client| self.execute(ClientSwitch { client, at: None }.into());

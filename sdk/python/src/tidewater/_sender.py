@@ -12,7 +12,7 @@ from ._disconnect import Armed, Switch, may_rest
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, Amend, Cancel, CancelMany, Replace, traffic_class
+from .actions import Action, Amend, Cancel, CancelMany, DeadMan, Replace, traffic_class
 from .errors import Failure, FateUnknown, Refused, Unreachable
 from .outcomes import Outcome, Problem
 
@@ -175,6 +175,12 @@ class Sender(Reader):
     async def keep_on_disconnect(self) -> Outcome:
         """Undoes `cancel_on_disconnect`, by disarming this client's switch."""
         self._set_switch(None)
+        if not (self._armed.own or self._armed.plain):
+            # The plain form disarms every client's switch, so it is only for a venue that has no other.
+            own, key = DeadMan(None, self._armed.number), self._link.clock.fresh_key()
+            fate = await asyncio.shield(self._send(own, key, None, self._link.options.silence_s).fate)
+            if isinstance(fate, Outcome):
+                return fate
         sent = [await self.submit(action) for action in self._armed.disarming()]
         return [await pending for pending in sent][-1]
 

@@ -23,3 +23,20 @@ async def test_another_client_keeps_no_dead_ones_switch_from_firing(
         while await living.open_orders(BID.account):  # noqa: ASYNC110
             await asyncio.sleep(0.1)
     await living.keep_on_disconnect()
+
+
+async def test_a_client_that_armed_nothing_disarms_no_dead_ones_switch(folder: Path) -> None:
+    options, key = (
+        replace(Options.from_folder(folder), patience_s=60),
+        SigningKey.read(folder / "secrets" / "bob.key"),
+    )
+    async with Client(options) as client:
+        living = await client.login(key)
+        async with Client(options) as other:
+            dying = await other.login(key)
+            await dying.cancel_on_disconnect(14)
+            assert isinstance((await dying.execute(Place(BID))).effect, outcomes.Placed)
+        await living.keep_on_disconnect()
+        async with asyncio.timeout(120):
+            while await living.open_orders(BID.account):  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
