@@ -6,8 +6,6 @@ tests, the existing workloads, the audit, and the tests of the DAG, marks, quota
 
 | where | what was lost | what would restore it |
 |---|---|---|
-| The gateway's `traffic.rs`, `all_ran` | It waits 3 ms more and drops acks, so a copy that is acked and never answered passes | Demand an outcome for every acked id, with no more time |
-| The gateway's `failover.rs` and `copies.rs` | Limits grew by those 3 ms | Assert the exact replies |
 | The simulator's `witness/time.rs` | Anchors of rules 4 that follow older rules may leap freely | Exempt only the hand-over |
 | The engine's `equivalence.rs` and `sentences.rs` | The traffic changed, so pinned seeds may miss their cases | Script the cases, or assert that they are reached |
 | Four tests that showed the searches finding rules 4's mistakes | Deleted with those rules | Planted bugs |

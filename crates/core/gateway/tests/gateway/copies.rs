@@ -8,7 +8,6 @@ use tidewater_types::machine::{Machine, Outbox};
 use tidewater_types::peer::{Decline, Notice, Shed, ToGateway};
 use tidewater_types::*;
 
-use crate::marks::finals;
 use crate::rig::*;
 
 #[test]
@@ -137,7 +136,8 @@ fn copies_of_one_key_share_its_outcome_unless_their_content_differs() {
     rig.submit(2, &Entry { action: Action::DeadMan { at: None }, ..entry.clone() });
     rig.submit(3, &entry);
     rig.notify(&entry, ran(&entry));
-    assert_eq!(finals(&mut rig), [(2, Verdict::KeyReused), (1, outcome(false)), (3, outcome(true))]);
+    let acks = [(1, Verdict::Ack), (2, Verdict::KeyReused), (3, Verdict::Ack)];
+    assert_eq!(rig.verdicts(), [&acks[..], &[(1, outcome(false)), (3, outcome(true))]].concat());
 }
 
 #[test]
@@ -177,7 +177,9 @@ fn a_retry_that_passes_a_workers_filter_is_still_marked_a_duplicate() {
         let message = block::OrderRef { sender: ALICE, key: entry.key };
         rig.hear(executor(0), ToGateway::Duplicates(vec![(message, serial)]));
         rig.notify(&entry, ran(&entry));
-        assert_eq!(finals(&mut rig), [(id, outcome(is_its_attempt))]);
+        // Only a trace shows that an attempt which was not named is the one that ran.
+        let ack = (!is_its_attempt).then_some((id, Verdict::Ack));
+        assert_eq!(rig.verdicts(), Vec::from_iter(ack.into_iter().chain([(id, outcome(is_its_attempt))])));
     }
 }
 
@@ -190,7 +192,7 @@ fn so_is_one_behind_a_copy_that_the_engine_passed_over() {
     let message = block::OrderRef { sender: ALICE, key: entry.key };
     rig.hear(executor(0), ToGateway::Duplicates(vec![(message, serial)]));
     rig.notify(&entry, ran(&entry));
-    assert_eq!(finals(&mut rig), [(1, outcome(true)), (2, outcome(true))]);
+    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, Verdict::Ack), (2, outcome(true))]);
 }
 
 #[test]
@@ -492,5 +494,5 @@ fn a_look_up_for_one_retry_marks_the_next_as_a_duplicate_too() {
     rig.fates.insert((ALICE, entry.key), ran(&entry));
     rig.decline(&first, Decline::Duplicate);
     rig.run_ms(5);
-    assert_eq!(finals(&mut rig), [(1, outcome(true)), (2, outcome(true))]);
+    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, Verdict::Ack), (2, outcome(true))]);
 }

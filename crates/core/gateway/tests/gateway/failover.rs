@@ -122,7 +122,9 @@ fn outcomes_missed_while_changing_executor_are_looked_up() {
             rig.run_ms(1);
         }
         rig.run_ms(10);
-        assert_eq!(crate::marks::finals(&mut rig), [(1, outcome(false))], "{fault:?}");
+        // Where the move takes a while, a probe finds the key first. Its outcome then waits for a trace.
+        let ack = matches!(fault, Fault::Silent | Fault::StuckAt(_)).then_some((1, Verdict::Ack));
+        assert_eq!(rig.verdicts(), Vec::from_iter(ack.into_iter().chain([(1, outcome(false))])), "{fault:?}");
         assert_eq!(rig.metric("height"), rig.height().0 as f64);
     }
 }

@@ -1,5 +1,7 @@
 //! A steady stream of cancels through the rig, and a venue that commits them.
 
+use std::collections::BTreeSet;
+
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::peer::Submission;
 use tidewater_types::{Fate, NodeId};
@@ -86,6 +88,16 @@ pub fn calm() -> (Rig, Traffic) {
     (rig, traffic)
 }
 
+/// Whether every copy that has had a verdict has had an outcome, and before that at most an ack.
 pub fn all_ran(rig: &mut Rig) -> bool {
-    crate::marks::finals(rig).iter().all(|(_, verdict)| matches!(verdict, Verdict::Outcome { .. }))
+    let mut acked = BTreeSet::new();
+    let is_in_order = rig.verdicts().into_iter().all(|(id, verdict)| match verdict {
+        Verdict::Ack => acked.insert(id),
+        Verdict::Outcome { .. } => {
+            acked.remove(&id);
+            true
+        }
+        _ => false,
+    });
+    is_in_order && acked.is_empty()
 }
