@@ -22,7 +22,8 @@ needed no new message, but an idle primary writes one only every 24 ms, and the 
 
 - **The executor holds the query.** A gateway that first asked for a confirmation would pay its round trip to the executor twice. It does that only where the query then goes
   elsewhere or must wait for a seal.
-- **Fills and ledgers need only the sealed blocks**, since money moves only at a seal. The history of orders must show a cancel that was answered before its seal, so it waits
+- **Fills and ledgers need no seal at an executor**, since money moves only at a seal. I first let a follower answer them from its sealed blocks too. That was wrong: the
+  open block may have revoked the asker, who then read on after the outcome of its revocation. A follower is now asked only once it has that block, which costs up to one block's time. The history of orders must show a cancel that was answered before its seal, so it waits
   for that. Answers now say whether their node had begun the next block. Before, every view was assumed to have, and a page that followed one waited for an idle block.
 - **Followers** have only sealed blocks, so a read there waits for the next seal. A holder's first 16 waiting reads go to the executor, and only the rest to the follower.
 - **A look-up** is confirmed only if it finds no outcome.

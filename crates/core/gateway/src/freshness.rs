@@ -56,7 +56,7 @@ impl Freshness {
                 Self { prefers_an_executor, ..Self::unconfirmed(venue) }
             }
             _ if is_private && changes_only_at_seals(query) => {
-                Self { seen: Seen::NOTHING.and_block(session.sealed.max(published)), ..known }
+                Self { seen: seen.and_block(published), ..known }
             }
             _ => Self { prefers_an_executor, ..known },
         }
@@ -67,8 +67,10 @@ impl Freshness {
         let seen = Seen::at(node, position);
         self.is_unconfirmed = false;
         self.seen = match query {
-            _ if changes_only_at_seals(query) => Seen::NOTHING.and_block(position.sealed),
-            _ if reads_the_past(query) => seen.and_block(seen.newest),
+            _ if !changes_only_at_seals(query) && reads_the_past(query) => seen.and_block(seen.newest),
+            _ if changes_only_at_seals(query) && query.is_public() => {
+                Seen::NOTHING.and_block(position.sealed)
+            }
             _ => seen,
         };
     }
@@ -101,7 +103,8 @@ fn reads_the_present(query: &Query) -> bool {
     !reads_the_past(query) && !query.is_about_a_record() && *query != Query::Audit
 }
 
-/// Trades are made and money moves only as a block is sealed, so no outcome that comes before a seal bears on these.
+/// Trades are made and money moves only as a block is sealed, so these need not wait for the open block's seal. The
+/// right to read an account may still change in that block. So a node that lacks it, as a follower does, cannot answer for one.
 fn changes_only_at_seals(query: &Query) -> bool {
     use PastQuery as P;
     match query {

@@ -262,8 +262,7 @@ impl Gateway {
     /// Makes a connection's later queries reflect block `height`, and every block that has been published.
     pub fn catch_up(&mut self, connection: ConnectionId, height: Height) {
         if let Some(session) = self.sessions.get(connection) {
-            session.sealed = session.sealed.max(height).max(self.venue.published());
-            session.seen = session.seen.and_block(session.sealed);
+            session.seen = session.seen.and_block(height.max(self.venue.published()));
         }
     }
 

@@ -53,8 +53,6 @@ pub struct Session {
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
     pub can_move: bool,
     pub seen: Seen,
-    /// The newest whole block among those.
-    pub sealed: Height,
     /// By the venue's clock.
     pub opened: UnixMillis,
     /// The first query to be asked after it opened, until that or a later one has been confirmed.
@@ -124,7 +122,6 @@ impl Sessions {
             wants_details: false,
             can_move: false,
             seen: Seen::default(),
-            sealed: Height(0),
             opened: 0,
             unconfirmed_from: None,
             confirms_itself: false,

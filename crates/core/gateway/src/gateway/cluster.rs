@@ -42,7 +42,6 @@ impl Gateway {
         if let Some(session) = waiter.connection().and_then(|connection| self.sessions.get(connection))
             && (session.unconfirmed_from.take_if(|first| *first <= id).is_some() || session.confirms_itself)
         {
-            session.sealed = session.sealed.max(position.sealed);
             session.seen.include(Seen::at(from, position));
         }
         true

@@ -18,6 +18,10 @@ fn fills() -> Query {
     Query::Past(PastQuery::Fills { account: AccountId(0), span: Span::default() })
 }
 
+fn ledger() -> Query {
+    Query::Past(PastQuery::Ledger { account: AccountId(0), lines: Default::default(), span: Span::default() })
+}
+
 fn orders() -> Query {
     Query::Past(PastQuery::Orders { account: AccountId(0), span: Span::default() })
 }
@@ -79,18 +83,41 @@ fn a_new_connections_market_data_is_confirmed_until_one_query_has_been() {
     }
 }
 
+/// The open block may have revoked the asker, and a follower does not have that block.
 #[test]
-fn a_page_of_orders_waits_for_the_seal_of_an_open_block_and_one_of_fills_does_not() {
-    for (query, is_in_next_block, waits) in
-        [(orders(), true, true), (orders(), false, false), (fills(), true, false)]
-    {
-        let mut rig = finalized(Some(FollowerId(0)));
-        ask(&mut rig, query.clone());
-        assert_eq!(rig.queried, []);
-        rig.confirm(is_in_next_block);
-        assert_eq!(rig.queried.is_empty(), waits);
+fn a_follower_is_asked_for_an_accounts_past_only_once_the_open_block_is_sealed() {
+    for query in [orders(), fills(), ledger(), Query::Fills { account: AccountId(0), from: Height(0) }] {
+        for (is_in_next_block, confirms_itself) in
+            [(true, false), (true, true), (false, false), (false, true)]
+        {
+            let mut rig = finalized(Some(FollowerId(0)));
+            // Her first query may have shown her the block that was open then.
+            rig.run_ms(10);
+            if confirms_itself {
+                rig.gateway.leave_confirming_to(CLIENT);
+                rig.gateway.confirm(rig.now, CLIENT, 0, ALICE);
+                rig.settle();
+                rig.confirm(is_in_next_block);
+            }
+            ask(&mut rig, query.clone());
+            assert!(confirms_itself || rig.queried.is_empty());
+            rig.confirm(is_in_next_block);
+            assert_eq!(rig.queried.is_empty(), is_in_next_block, "{query:?}, {confirms_itself}");
+            rig.run_ms(10);
+            assert_eq!(rig.queried, [(FOLLOWER, query.clone())]);
+        }
+    }
+}
+
+#[test]
+fn an_executor_gives_a_page_of_fills_while_its_block_is_open_and_one_of_orders_after_the_seal() {
+    for (query, waits) in [(fills(), false), (orders(), true)] {
+        let mut rig = finalized(None);
+        ask(&mut rig, query);
+        rig.confirm(true);
+        assert_eq!(answers(&mut rig).is_empty(), waits);
         rig.run_ms(10);
-        assert_eq!(rig.queried, [(FOLLOWER, query)]);
+        assert_eq!(answers(&mut rig).len(), usize::from(waits));
     }
 }
 
