@@ -3,6 +3,8 @@
 
 The two take turns every 100,000 entries, so a noisy host slows both alike. Under the release's rules they must end with
 the same block, or this exits with 1. A row is as for the executor's benchmark, such as `sustained` or `peak-hour:20`.
+`real` has labels, deadlines, mass quotes, limits on grants and chosen leverage. `big-burst-awake` and `debtors` wake the ledger
+of shares. `crash`, `costly`, `crash-stops` and `swept-stops` are for their longest commits.
 """
 
 import argparse
@@ -30,6 +32,7 @@ class Figures:
     cpu: int
     all_threads: int
     longest_ms: float
+    longest_cpu_ms: float
     last_block: str
 
     @staticmethod
@@ -39,7 +42,8 @@ class Figures:
         if not found:
             sys.exit(f"the benchmark gave no figures:\n{report}")
         longest_ms = max(map(float, re.findall(r"longest commit ([\d.]+)ms", report)))
-        return Figures(int(found[2]), int(found[1]), int(found[4]), longest_ms, found[5])
+        longest_cpu_ms = max(map(float, re.findall(r"([\d.]+)ms of CPU", report)))
+        return Figures(int(found[2]), int(found[1]), int(found[4]), longest_ms, longest_cpu_ms, found[5])
 
 
 def build(checkout: Path, profile: str, target: Path) -> None:
@@ -49,11 +53,10 @@ def build(checkout: Path, profile: str, target: Path) -> None:
     shutil.copy(next(path for line in lines if (path := json.loads(line).get("executable"))), target)
 
 
-def build_both(profile: str) -> None:
+def build_release() -> None:
     """The release gets this checkout's way of timing, and keeps all of its own code and its own profile."""
     source = BUILT / RELEASE
     if not source.exists():
-        BUILT.mkdir(parents=True, exist_ok=True)
         unpacked = Path(tempfile.mkdtemp(dir=BUILT))
         archive = subprocess.run(["git", "archive", RELEASE], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
         subprocess.run(["tar", "-x", "-C", unpacked], input=archive, check=True)
@@ -65,11 +68,10 @@ def build_both(profile: str) -> None:
         if not its.exists() or its.read_bytes() != ours.read_bytes():
             shutil.copyfile(ours, its)
     build(source, "release", BUILT / "release")
-    build(ROOT, profile, BUILT / "checkout")
 
 
-def take_turns(row: str, rules: int, threads: int, traffic: str) -> list[Figures]:
-    """The release's figures, and then the checkout's."""
+def take_turns(row: str, options: argparse.Namespace, traffic: str) -> list[Figures]:
+    """The other program's figures, and then the checkout's."""
 
     def until_waiting(child: "subprocess.Popen[str]") -> tuple[str, bool]:
         assert child.stdout
@@ -80,15 +82,17 @@ def take_turns(row: str, rules: int, threads: int, traffic: str) -> list[Figures
 
     children: list[subprocess.Popen[str]] = []
     # The checkout starts first, since it makes the commits.
-    for name, its_rules in (("checkout", rules), ("release", RELEASES_RULES)):
-        settings = {"RULES": str(its_rules), "THREADS": str(threads), "TRAFFIC": traffic, "TURNS": "1"}
+    other = (options.against, options.rules) if options.against else (BUILT / "release", RELEASES_RULES)
+    for program, rules in ((BUILT / "checkout", options.rules), other):
+        settings = {"RULES": str(rules), "THREADS": str(options.threads), "TRAFFIC": traffic, "TURNS": "1"}
+        settings |= {} if options.seed is None else {"SEED": str(options.seed)}
         environment = os.environ | settings | {"MIMALLOC_PURGE_DELAY": "-1"}
         child = subprocess.Popen(
-            [BUILT / name, row], env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            [program, row], env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         children.insert(0, child)
         if not until_waiting(child)[1]:
-            sys.exit(f"the {name}'s benchmark could not set {row} up")
+            sys.exit(f"{program} could not set {row} up")
     reports, is_running = ["", ""], [True, True]
     while any(is_running):
         for place, child in enumerate(children):
@@ -109,22 +113,32 @@ def main() -> int:
     parser.add_argument("--no-build", action="store_true", help="use what the last run built")
     parser.add_argument("--rules", type=int, default=RELEASES_RULES, help="the checkout's")
     parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument(
+        "--against", type=Path, help="a copy of an earlier target/time-executor/checkout, in the release's place"
+    )
+    parser.add_argument("--seed", type=int, help="in place of each workload's own")
+    parser.add_argument("--traffic", help="a folder that keeps the commits for later runs, whatever their seed")
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     if not options.no_build:
-        build_both(options.profile)
+        BUILT.mkdir(parents=True, exist_ok=True)
+        build(ROOT, options.profile, BUILT / "checkout")
+        if not options.against:
+            build_release()
     differs = False
     for row in options.rows:
         with tempfile.TemporaryDirectory() as traffic:
             for _ in range(options.runs):
-                old, new = take_turns(row, options.rules, options.threads, traffic)
+                old, new = take_turns(row, options, options.traffic or traffic)
                 print(
-                    f"{row}: {new.wall / old.wall:.2f} of the release's time. Its thread {old.wall} -> {new.wall} ns "
+                    f"{row}: {new.wall / old.wall:.2f} of the time ({new.cpu / old.cpu:.2f} of the CPU). "
+                    f"Its thread {old.wall} -> {new.wall} ns "
                     f"({old.cpu} -> {new.cpu} of CPU), all threads {old.all_threads} -> {new.all_threads}, "
-                    f"longest commit {old.longest_ms} -> {new.longest_ms} ms",
+                    f"longest commit {old.longest_ms} -> {new.longest_ms} ms "
+                    f"({old.longest_cpu_ms} -> {new.longest_cpu_ms} of CPU)",
                     flush=True,
                 )
-                if options.rules == RELEASES_RULES and old.last_block != new.last_block:
+                if (options.against or options.rules == RELEASES_RULES) and old.last_block != new.last_block:
                     print(f"{row}: THE LAST BLOCKS DIFFER: {old.last_block} and {new.last_block}")
                     differs = True
     return int(differs)

@@ -75,6 +75,7 @@ struct Part {
     /// With its waits for other threads.
     wall: Duration,
     longest: Duration,
+    longest_cpu: Duration,
     /// Of each commit that ends in a seal.
     seals: Vec<Duration>,
     /// How long after it was due each commit was answered, and its entries.
@@ -90,6 +91,7 @@ impl Part {
             "  {name}: {} entries, {each_ns} ns each, {wall_ns} with waits, longest commit {longest_ms:.1}ms",
             self.entries
         );
+        print!(" ({:.1}ms of CPU)", self.longest_cpu.as_secs_f64() * 1e3);
         self.seals.sort_unstable();
         self.seals.get(self.seals.len() / 2).inspect(|median| print!(", median with a seal {median:.1?}"));
         self.delays.sort_unstable();
@@ -175,7 +177,7 @@ fn play(
         if is_paced {
             thread::sleep(due.saturating_duration_since(Instant::now()));
         }
-        let is_burst = commit.cancels > BURST_CANCELS.max(commit.entries * 3 / 4);
+        let is_burst = is_paced && commit.cancels > BURST_CANCELS.max(commit.entries * 3 / 4);
         let (start_cpu, height) =
             (cpu(ClockId::CLOCK_THREAD_CPUTIME_ID), replica.machine.executor.header().height);
         let late_beats = due.elapsed().as_micros() as u64 / BEAT_US;
@@ -187,7 +189,7 @@ fn play(
         part.entries += commit.entries;
         part.cpu += took;
         part.wall += wall;
-        part.longest = part.longest.max(wall);
+        (part.longest, part.longest_cpu) = (part.longest.max(wall), part.longest_cpu.max(took));
         part.seals.extend((commit.anchor.height > height).then_some(took));
         part.delays.push((due.elapsed(), commit.entries));
     }

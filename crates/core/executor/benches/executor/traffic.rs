@@ -6,12 +6,19 @@ use std::sync::Arc;
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
+use tidewater_types::block::OrderRef;
 use tidewater_types::dag::Anchor;
+use tidewater_types::later::Delimited;
+use tidewater_types::margin::LeverageChoice;
+use tidewater_types::orders::{Ladder, LimitedGrant, Limits, MAX_CANCELS, MAX_SLOTS, Placement, Predecessor};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
+use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::venue::{Genesis, MarketSpec};
 use tidewater_types::*;
-use tidewater_workload::{Intent, Kind, Member, OPENING_PRICE, Population, Role, Schedule, Workload};
+use tidewater_workload::{Happening, Intent, Kind, Member, OPENING_PRICE, Population, Role, Schedule};
+
+use crate::rows::{Change, Setting};
 
 pub const SHARDS: u8 = 2;
 pub const BEAT_US: Micros = 2_000;
@@ -31,6 +38,18 @@ const POSITION_LOTS: Size = Size(10_000);
 const POSITION_VALUE: f64 = 1e10;
 /// The golden ratio, so that the keys of one millisecond come in no order.
 const KEY_STEP: u128 = 0x9e37_79b9_7f4a_7c15_f39d;
+/// At so low a capacity the ledger of shares wakes, and it then stays awake for 2 s. One block in so many gets it, unless it
+/// has too many entries for that.
+const WAKING_CAPACITY: u32 = 800_000;
+const BLOCKS_PER_WAKING: u64 = 20;
+const MOST_WAKING_ENTRIES: usize = 4_000;
+/// They make a grant 2 KB long.
+const GRANT_MARKETS: usize = 1_000;
+const AMPLE_LIMITS: Limits = Limits {
+    max_order_value: Some(Money(1 << 40)),
+    max_position_value: Some(Money(1 << 50)),
+    max_distance_bps: Some(500),
+};
 
 pub fn genesis() -> Genesis {
     Genesis { operator: public_key(0), oracle: public_key(1) }
@@ -70,16 +89,23 @@ struct Traffic {
     senders: u32,
     marks: Vec<Price>,
     traders: Vec<Trader>,
+    changes: &'static [Change],
+    /// By account.
+    owners: BTreeMap<AccountId, SenderId>,
 }
 
 /// The commits that set the venue up, and those of the measured time. Every mark moves by a tick twice a second, and
 /// follows the workload's jumps. Orders follow only large jumps, since nobody here learns which quotes would cross.
-pub fn commits(workload: Workload) -> (Vec<Commit>, Vec<Commit>) {
+pub fn commits(Setting { workload, changes }: Setting) -> (Vec<Commit>, Vec<Commit>) {
     let population = Arc::new(Population::new(workload));
     let members: Vec<Member> = population.members().collect();
     let mut schedule = Schedule::new(population.clone(), &members);
-    let mut traffic = Traffic { senders: 2, marks: schedule.prices().all().collect(), ..Traffic::default() };
+    let marks = schedule.prices().all().collect();
+    let mut traffic = Traffic { senders: 2, marks, changes, ..Traffic::default() };
     traffic.open_venue(&population);
+    if changes.contains(&Change::ChosenLeverage) {
+        traffic.choose_leverage(&population);
+    }
     traffic.open_positions(&population);
     for intent in (0..members.len()).flat_map(|sender| schedule.resting(sender)) {
         traffic.advance(traffic.now_us + SETUP_GAP_US);
@@ -87,15 +113,25 @@ pub fn commits(workload: Workload) -> (Vec<Commit>, Vec<Commit>) {
     }
     let start_us = traffic.now_us + SETTLE_US;
     let mut jump_us = schedule.prices().next_jump_us();
-    while let Some(intent) = schedule.next() {
+    let mut events = population.workload.events.iter().peekable();
+    while let Some(mut intent) = schedule.next() {
         traffic.advance(start_us + intent.due_us);
+        while let Some(event) = events.next_if(|it| it.at_us <= intent.due_us) {
+            if let Happening::Revoke { group, agents } = event.happening {
+                (0..agents).for_each(|rank| traffic.revoke(&population, Member { group, rank }));
+            }
+        }
+        if intent.kind == Kind::MassQuote && changes.contains(&Change::ShortLadders) {
+            let markets = population.markets(members[intent.sender]);
+            intent.market = markets[intent.account as usize % markets.len()];
+        }
         if jump_us != schedule.prices().next_jump_us() {
             (jump_us, traffic.marks) = (schedule.prices().next_jump_us(), schedule.prices().all().collect());
             traffic.send_prices();
         }
         traffic.act(intent);
     }
-    let mut setup = traffic.into_commits();
+    let mut setup = traffic.into_commits(start_us / BEAT_US);
     let measured = setup.split_off((start_us / BEAT_US) as usize);
     (setup, measured)
 }
@@ -119,7 +155,8 @@ impl Traffic {
         capacity.inspect(|&per_second| self.operate(Operation::SetCapacity { per_second }));
         // Their numbers follow one another, and so spread over the gateways and shards.
         for member in population.members() {
-            let (sender, is_heavy) = (self.onboard(), population.group(member).senders < FEW_SENDERS);
+            let group = population.group(member);
+            let (sender, is_heavy) = (self.onboard(group.weight), group.senders < FEW_SENDERS);
             self.traders.push(Trader { sender, is_heavy, live: Vec::new(), last_sent: Key::default() });
         }
         let mut grants = Vec::new();
@@ -130,9 +167,15 @@ impl Traffic {
                 _ => 1 << 60,
             };
             for account in population.accounts(member).map(AccountId) {
-                let owner = if group.role == Role::Agent { self.onboard() } else { sender };
+                let owner = if group.role == Role::Agent { self.onboard(1) } else { sender };
                 self.operate(Operation::OpenAccount { owner, deposit: Money(deposit) });
-                let grant = Action::Grant { account, agent: sender, markets: Vec::new(), expires: None };
+                self.owners.insert(account, owner);
+                let (agent, markets, expires, limits) = (sender, Vec::new(), None, AMPLE_LIMITS);
+                let grant = if self.changes.contains(&Change::LimitedGrants) {
+                    Action::GrantWithin(LimitedGrant { account, agent, markets, expires, limits }.into())
+                } else {
+                    Action::Grant { account, agent, markets, expires }
+                };
                 grants.extend((owner != sender).then_some((owner, grant)));
             }
         }
@@ -144,6 +187,30 @@ impl Traffic {
         self.now_us += SETTLE_US;
         self.send_prices();
         self.now_us += SETTLE_US;
+    }
+
+    fn choose_leverage(&mut self, population: &Population) {
+        for (place, member) in population.members().enumerate() {
+            for account in population.accounts(member).map(AccountId) {
+                for market in population.markets(member) {
+                    let choice = LeverageChoice { account, market, leverage: Some(10), isolated: false };
+                    self.advance(self.now_us + SETUP_GAP_US);
+                    self.send(
+                        self.traders[place].sender,
+                        Action::SetLeverage(Delimited(choice).into()),
+                        false,
+                    );
+                }
+            }
+        }
+        self.advance(self.now_us + SETTLE_US);
+    }
+
+    fn revoke(&mut self, population: &Population, member: Member) {
+        let agent = self.traders[population.number(member) as usize].sender;
+        for account in population.accounts(member).map(AccountId) {
+            self.send(self.owners[&account], Action::Revoke { account, agent }, false);
+        }
     }
 
     /// The leveraged accounts trade in pairs, at the opening price.
@@ -176,8 +243,8 @@ impl Traffic {
         }
     }
 
-    fn onboard(&mut self) -> SenderId {
-        self.operate(Operation::Onboard { public_key: public_key(self.senders), weight: 1 });
+    fn onboard(&mut self, weight: u32) -> SenderId {
+        self.operate(Operation::Onboard { public_key: public_key(self.senders), weight });
         self.senders += 1;
         SenderId(self.senders - 1)
     }
@@ -211,26 +278,65 @@ impl Traffic {
             market,
             side,
             time_in_force: match intent.kind {
-                Kind::Take => TimeInForce::ImmediateOrCancel,
+                Kind::Take | Kind::Close => TimeInForce::ImmediateOrCancel,
+                Kind::Probe => TimeInForce::FillOrKill,
+                Kind::Stop => TimeInForce::Market,
                 Kind::Limit => TimeInForce::GoodTillCancelled,
                 _ => TimeInForce::PostOnly,
             },
-            reduce_only: false,
+            reduce_only: intent.kind == Kind::Close,
             self_trade: SelfTrade::default(),
             price: intent.price(side, base),
             size: intent.size,
         };
         let action = match (intent.kind, old) {
             (Kind::Cancel, old) => Action::Cancel { order: old.map_or(last_sent, |(key, _)| key) },
-            (Kind::Replace, Some((old, _))) => Action::Replace { old, order },
-            (Kind::Quote | Kind::Replace | Kind::Limit | Kind::Take, _) => Action::Place(order),
-            (kind, _) => panic!("this benchmark does not send {kind:?}"),
+            (Kind::Replace, old) => self.place(order, old.map(|(key, _)| Predecessor::Replace(key))),
+            (Kind::Quote | Kind::Dust | Kind::Limit | Kind::Take | Kind::Probe | Kind::Close, _) => {
+                self.place(order, None)
+            }
+            (Kind::Stop, _) => {
+                let order = Order { side: Side::Sell, price: Price(1_000), ..order };
+                Stop::new(order, Trigger::stop(Price(mark.0 / 250 * 249))).into()
+            }
+            (Kind::MassQuote, _) => {
+                let slots = if self.changes.contains(&Change::ShortLadders) { 5 } else { MAX_SLOTS as i32 };
+                let [bids, asks] = [Side::Buy, Side::Sell].map(|side| {
+                    let slot = |more| Intent { ticks_behind: intent.ticks_behind + more, ..intent };
+                    (0..slots).map(|more| (slot(more).price(side, base), intent.size)).collect()
+                });
+                Action::Quote(Ladder { account, market, bids, asks, cancels_only: false }.into())
+            }
+            (Kind::CancelMany, _) => {
+                let unused = |number| Key::new(START_MS + self.now_us / 1_000, !self.keys ^ number as u128);
+                let name = |number| OrderRef { sender, key: live.pop().map_or(unused(number), |it| it.0) };
+                Action::CancelMany { orders: (0..MAX_CANCELS).map(name).collect() }
+            }
+            (Kind::CancelAll, _) => {
+                live.clear();
+                Action::CancelAll { account: None, market: None, agent: None }
+            }
+            (Kind::Grant, _) => {
+                let markets =
+                    (0..self.marks.len() as u16).map(MarketId).cycle().take(GRANT_MARKETS).collect();
+                Action::Grant { account, agent: self.traders[0].sender, markets, expires: None }
+            }
+            (kind @ (Kind::Flash | Kind::JunkCancel | Kind::MassPull), _) => {
+                panic!("this benchmark does not send {kind:?}")
+            }
         };
         let key = self.send(sender, action, is_heavy);
-        if !matches!(intent.kind, Kind::Cancel | Kind::Take) {
+        if matches!(intent.kind, Kind::Quote | Kind::Dust | Kind::Limit | Kind::Replace) {
             self.traders[intent.sender].live.push((key, order));
             self.traders[intent.sender].last_sent = key;
         }
+    }
+
+    fn place(&self, order: Order, after: Option<Predecessor>) -> Action {
+        let deadline =
+            self.changes.contains(&Change::Deadlines).then_some(START_MS + self.now_us / 1_000 + 500);
+        let label = self.changes.contains(&Change::Labels).then(|| format!("{:016x}", self.keys as u64));
+        Placement { order, after, deadline }.labelled(label.map(|it| it.parse().expect("it is short")))
     }
 
     fn send(&mut self, sender: SenderId, action: Action, is_heavy: bool) -> Key {
@@ -257,7 +363,19 @@ impl Traffic {
     }
 
     /// The first commit only opens the lanes.
-    fn into_commits(self) -> Vec<Commit> {
+    fn into_commits(self, first_measured: u64) -> Vec<Commit> {
+        let entries = Vec::from_iter(self.beats.iter().map(|beat| beat.entries));
+        let capacity_after = |index: u64| {
+            self.changes.iter().filter(|_| index >= first_measured).find_map(|change| match *change {
+                Change::Capacity(per_second) => Some(per_second),
+                Change::AwakeLedger => {
+                    let next_block = entries.iter().skip(index as usize).take(BEATS_PER_BLOCK as usize + 1);
+                    let is_due = index.is_multiple_of(BLOCKS_PER_WAKING * BEATS_PER_BLOCK);
+                    (is_due && next_block.sum::<usize>() < MOST_WAKING_ENTRIES).then_some(WAKING_CAPACITY)
+                }
+                _ => None,
+            })
+        };
         let mut anchor = Anchor::genesis(SHARDS);
         anchor.cut.0.iter_mut().for_each(|worker| worker.incarnation = Incarnation(1));
         let commit = |Beat { bodies, entries, cancels }| {
@@ -266,7 +384,8 @@ impl Traffic {
             if anchor.id.index.is_multiple_of(BEATS_PER_BLOCK) {
                 anchor.height.0 += 1;
                 let complete = anchor.time - (FAR_US + ORDER_US) / 1_000;
-                anchor.seal = Seal { complete, draw: anchor.id.index, ..Seal::default() };
+                let (draw, capacity) = (anchor.id.index, capacity_after(anchor.id.index));
+                anchor.seal = Seal { complete, draw, capacity, ..Seal::default() };
             }
             let batch = |(lane, body): (LaneId, Vec<u8>)| {
                 let previous = anchor.cut.tip(lane).expect("every lane is open");
