@@ -1,0 +1,169 @@
+import { isPlacement, mayRest, snapshot, trafficClass } from "./actions.js";
+import type { Action, ActionCancel, ActionCancelMany, Class, Key, Outcome, Problem } from "./api.js";
+import { ChainCancel } from "./chain-cancel.js";
+import type { Chains } from "./chains.js";
+import { canonical } from "./clock.js";
+import { Armed, Switch } from "./disconnect.js";
+import { Failure, FateUnknown, Refused, Unreachable } from "./errors.js";
+import type { Link } from "./link.js";
+import type { Pending, Settled } from "./pending.js";
+import { Reader } from "./reader.js";
+import { type Origin, Tracker } from "./tracker.js";
+import type { Semaphore } from "./waiting.js";
+
+const NOT_COVERED: Problem = {
+  code: "unavailable",
+  message: "the venue has not confirmed the switch that cancels on disconnect",
+};
+
+/** What the senders of one client have in common. */
+export interface Shared {
+  readonly link: Link;
+  readonly chains: Chains;
+  readonly queries: Semaphore;
+  /** One for each class, so that no cancel waits for room behind orders. */
+  readonly windows: Record<Class | "none", Semaphore>;
+}
+
+export interface SubmitOptions {
+  /**
+   * Sends again what may have been sent before, as after a crash of this program. If it ran then, its fate is
+   * that first outcome.
+   */
+  key?: Key;
+  /** If false, a throttle makes it `Refused` at once, unless a copy may have run. A person may prefer that. */
+  retryThrottled?: boolean;
+}
+
+/** A logged-in key, made by `Client.login`. */
+export class Sender extends Reader {
+  readonly #windows: Shared["windows"];
+  readonly #origin: Origin;
+  readonly #armed: Armed;
+  #switch: Switch | undefined;
+
+  /** @internal */
+  constructor(
+    { link, chains, queries, windows }: Shared,
+    id: number,
+    /** Whose share it draws on. */
+    readonly holder: number,
+  ) {
+    super(link, queries, id);
+    this.#windows = windows;
+    this.#origin = { link, chains, reader: this, pauses: new Map() };
+    this.#armed = new Armed(this.#origin);
+    void link.closed.then(() => this.#setSwitch(undefined));
+  }
+
+  /** Sends a message and waits for its outcome, or throws its `Failure`. */
+  async execute(action: Action, options?: SubmitOptions): Promise<Outcome> {
+    return (await this.submit(action, options)).outcome();
+  }
+
+  /**
+   * Sends many messages without waiting for one another, and returns their fates in the same order. Retries can
+   * make them run in another order.
+   */
+  async executeAll(actions: Iterable<Action>): Promise<Settled[]> {
+    const fates: Promise<Settled>[] = [];
+    for (const action of actions) fates.push((await this.submit(action)).fate);
+    return Promise.all(fates);
+  }
+
+  /** Sends a message under a fresh key. It waits only for room in the window, or for `cancelOnDisconnect`. */
+  async submit(given: Action, options: SubmitOptions = {}): Promise<Pending> {
+    const used = canonical(options.key);
+    if (options.key !== undefined && used === undefined) throw new TypeError("`key` is not a UUID");
+    const { chains } = this.#origin;
+    const window = this.#windows[trafficClass(given) ?? "none"];
+    const isGuarded = mayRest(given);
+    const action = window.isFull || (isGuarded && this.#switch) ? snapshot(given) : given;
+    // A caller that chose the key can cancel it while it waits.
+    const isNamed = used !== undefined && isPlacement(action) && chains.add(this.id, used, action, true);
+    try {
+      const room = window.acquire();
+      if (room) await room;
+      const isCancel = action.type === "cancel" || action.type === "cancel_many";
+      const ofChains = isCancel && this.#cancelChains(action, used, window);
+      if (ofChains) return ofChains;
+      // The key is made after the wait, which would otherwise use up its lifetime.
+      const covered =
+        isGuarded && this.#switch ? (this.#switch.coveredKey(used) ?? (await this.#coveredKey(used))) : used;
+      const [key, withheld] = typeof covered === "object" ? [used, covered] : [covered];
+      const yieldsToThrottle = options.retryThrottled === false;
+      const how = { key, isResent: used !== undefined, window, withheld, yieldsToThrottle };
+      return new Tracker(this.#origin, action, how).pending;
+    } catch (error) {
+      window.release();
+      throw error;
+    } finally {
+      if (isNamed) chains.settle(used, undefined);
+    }
+  }
+
+  /**
+   * Has the venue cancel this sender's orders once it has not heard from this client for so long: because the
+   * program, its network or all of its gateways have failed, or the client was closed.
+   *
+   * That ends all of the sender's orders, even while another client of its key lives. While the switch is not
+   * known to be set, an order that may rest waits, and is refused after the client's patience. If this throws
+   * `Unreachable`, it is in force all the same.
+   */
+  async cancelOnDisconnect(timeoutMs: number): Promise<void> {
+    if (!Number.isInteger(timeoutMs) || timeoutMs < 100 || timeoutMs > 86_400_000) {
+      throw new RangeError("the timeout must be a whole number of milliseconds, from 100 to a day");
+    }
+    if (this.link.isClosed) throw this.link.unreachable();
+    this.#setSwitch(new Switch(this.#armed, timeoutMs));
+    const covered = await this.#coveredKey(undefined);
+    if (covered === NOT_COVERED) throw new Unreachable(NOT_COVERED.message);
+    if (typeof covered === "object") throw new Refused(this.link.clock.freshKey(), covered);
+  }
+
+  /** Undoes `cancelOnDisconnect`, by disarming this client's switch. */
+  async keepOnDisconnect(): Promise<Outcome> {
+    this.#setSwitch(undefined);
+    if (!this.#armed.own && !this.#armed.plain) {
+      // The plain form disarms every client's switch, so it is only for a venue that has no other.
+      const fate = await this.#armed.probe();
+      if (!(fate instanceof Failure)) return fate;
+    }
+    const outcomes = await Promise.all(this.#armed.disarming().map((action) => this.execute(action)));
+    return outcomes.reduce((_, last) => last);
+  }
+
+  /** Returns nothing if it can go as any other message. */
+  #cancelChains(
+    action: ActionCancel | ActionCancelMany,
+    used: Key | undefined,
+    window: Semaphore,
+  ): Pending | undefined {
+    const earlier = this.#origin.chains.cancel(this.id, action);
+    if (earlier.orders.length === 0 && earlier.held.length === 0 && used === undefined) return undefined;
+    const key = used ?? this.link.clock.freshKey();
+    const cancel = new ChainCancel(this.#origin, action, key, used !== undefined, earlier);
+    const end = (fate: Settled): void => {
+      window.release();
+      for (const link of earlier.held) link.release();
+      cancel.pending.settle(fate);
+    };
+    cancel.settle().then(end, () => end(new FateUnknown(key)));
+    return cancel.pending;
+  }
+
+  #setSwitch(next: Switch | undefined): void {
+    this.#switch?.end();
+    this.#switch = next;
+  }
+
+  /** That key or a fresh one, once the switch covers it or there is none. */
+  async #coveredKey(given: Key | undefined): Promise<Key | Problem> {
+    for (const until = this.link.patience; this.#switch;) {
+      const covered = this.#switch.coveredKey(given);
+      if (covered !== undefined) return covered;
+      if (!(await this.#switch.changed.wait(until))) return NOT_COVERED;
+    }
+    return this.link.isClosed ? NOT_COVERED : (given ?? this.link.clock.freshKey());
+  }
+}
