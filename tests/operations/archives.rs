@@ -100,7 +100,10 @@ fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
 fn an_archive_that_loses_its_setting_does_not_start_until_its_mark_is_removed() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     venue.stop(|node| node == OLD);
-    let said = venue.edit_list(", archive = true", "");
+    // `init` refuses this edit, but the last release's does not.
+    let mut plain = venue.cluster.clone();
+    plain.followers[0].archive = false;
+    plain.save(&venue.folder_of(OLD)).unwrap();
     let (folder, log) = (venue.folder_of(OLD), venue.dir.path().join("follower-0.log"));
     venue.start(|node| node == OLD);
     let mut exit = None;
@@ -110,7 +113,6 @@ fn an_archive_that_loses_its_setting_does_not_start_until_its_mark_is_removed() 
     });
     let (mark, log) = (folder.data(OLD).join(".archive"), fs::read_to_string(log).unwrap());
     assert!(exit.unwrap().code() == Some(78) && log.contains(mark.to_str().unwrap()), "{log}");
-    assert!(said.contains("follower-0 is no longer an archive"), "{said}");
 
     fs::remove_file(mark).unwrap();
     venue.start(|node| node == OLD);

@@ -111,6 +111,7 @@ impl HostList {
             return Err(Error::at(&path)(format!("{host} cannot be replaced: it is not in the host list")));
         }
         if let Some(before) = &before {
+            revise::check_archives_stay(before, &cluster).map_err(Error::at(&path))?;
             revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
             revise::raise_generations(before, &mut cluster, replaced);
             if !is_stopped {

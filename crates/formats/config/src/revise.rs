@@ -41,6 +41,20 @@ pub(crate) fn check_quorum_stays(
     Ok(())
 }
 
+/// Fails if an archive would become a plain follower. It would delete its old blocks, and may be alone in having them.
+pub(crate) fn check_archives_stay(before: &ClusterFile, now: &ClusterFile) -> Result<(), String> {
+    let mut kept = before.follower_ids().filter(|&id| now.contains(NodeId::Follower(id)));
+    match kept.find(|&id| before.follower(id).archive && !now.follower(id).archive) {
+        None => Ok(()),
+        Some(id) => Err(format!(
+            "{} is an archive, and may have the only copy of old blocks, which a plain follower would delete. Put \
+             `archive = true` back. To run a plain follower there instead, give that line a new `number`, which \
+             leaves the archive's data folder as it is",
+            NodeId::Follower(id)
+        )),
+    }
+}
+
 /// Gives each node that stayed on its host the ports that it had, and the others the lowest that are free.
 pub(crate) fn keep_ports(before: &ClusterFile, now: &mut ClusterFile, first_port: u16) -> Result<(), String> {
     let listeners = |node| before.listeners(node).into_iter().map(Address::port);
@@ -101,11 +115,6 @@ pub enum Change {
         old_host: String,
         host: String,
     },
-    /// A follower that loses `archive = true`.
-    Demoted {
-        node: NodeId,
-        host: String,
-    },
     /// Its settings or its certificate, which it reads only when it starts.
     Restart {
         node: NodeId,
@@ -126,8 +135,6 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
         _ => before.listeners(node) != now.listeners(node),
     };
     let nodes: BTreeSet<NodeId> = before.processes().chain(now.processes()).collect();
-    let is_archive =
-        |file: &ClusterFile, node| matches!(node, NodeId::Follower(id) if file.follower(id).archive);
     let change = |node| {
         let host = |file: &ClusterFile| file.contains(node).then(|| file.host(node).to_owned());
         Some(match (host(before), host(now)) {
@@ -135,9 +142,6 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
             (Some(host), None) => Change::Removed { node, host },
             (Some(old_host), Some(host)) if before.generation(node) != now.generation(node) => {
                 Change::Replaced { node, old_host, host }
-            }
-            (_, Some(host)) if is_archive(before, node) && !is_archive(now, node) => {
-                Change::Demoted { node, host }
             }
             (_, Some(host)) if everywhere || differs(node) || issued.contains(&node) => {
                 Change::Restart { node, host }
@@ -159,10 +163,6 @@ impl fmt::Display for Change {
             Self::Replaced { node, old_host, host } => {
                 write!(f, "{node} has moved, and its key on {old_host} is shut out: start it on {host}")
             }
-            Self::Demoted { node, host } => write!(
-                f,
-                "{node} is no longer an archive. If its old blocks may go, delete data/{node}/.archive on {host}, and restart it"
-            ),
             Self::Restart { node, host } => write!(f, "{node} has changed: restart it on {host}"),
         }
     }

@@ -180,3 +180,18 @@ fn only_the_monitor_and_todays_nodes_may_ask_how_a_node_is() {
         [monitor, read("10.0.2.30", "gateway-2"), read("10.0.0.11", "primary-1"), replaced, removed];
     assert_eq!(callers.map(|it| tls::may_monitor(&it, &after)), [true, true, true, false, false]);
 }
+
+#[test]
+fn an_archive_cannot_become_a_plain_follower() {
+    let (dir, before) = venue(EXAMPLE);
+    let plain = EXAMPLE.replace(", archive = true", "");
+    assert!(init(&dir, &plain, &[]).unwrap_err().contains("follower-0 is an archive"));
+    assert_eq!(ClusterFile::load(&before.folder.cluster_file()).unwrap(), before);
+
+    let renumbered = plain.replace(
+        "number = 0, region = 0, host = \"10.0.0.40\"",
+        "number = 1, region = 0, host = \"10.0.0.40\"",
+    );
+    let (_, changes) = init(&dir, &renumbered.replace("follower = 0", "follower = 1"), &[]).unwrap();
+    assert!(changes.contains(&"follower-0 is removed: stop it on 10.0.0.40".to_owned()), "{changes:?}");
+}
