@@ -3,8 +3,8 @@
 
 The two take turns every 100,000 entries, so a noisy host slows both alike. Under the release's rules they must end with
 the same block, or this exits with 1. A row is as for the executor's benchmark, such as `sustained` or `peak-hour:20`.
-`real` has labels, deadlines, mass quotes, limits on grants and chosen leverage. `big-burst-awake` and `debtors` wake the ledger
-of shares. `crash`, `costly`, `crash-stops` and `swept-stops` are for their longest commits.
+`real` has labels, deadlines, mass quotes, limits on grants and chosen leverage. `big-burst-awake` and `debtors` wake
+the ledger of shares. `crash`, `costly`, `crash-stops` and `swept-stops` are for their longest commits.
 """
 
 import argparse

@@ -49,6 +49,30 @@ fn it_never_trades_at_a_mistyped_price() {
     assert!(!is_stale(&mut venue, trader, 100_000));
 }
 
+/// The oracle may have slipped and then died.
+#[test]
+fn a_far_first_price_waits_for_another_however_long_that_takes() {
+    let (mut venue, trader) = listed();
+    price(&mut venue, SenderId::ORACLE, 100_000);
+    for wait_ms in [1_000, 1_000, 10_000] {
+        venue.wait(wait_ms);
+        venue.seal();
+        assert!(is_stale(&mut venue, trader, 100_000));
+    }
+    price(&mut venue, SenderId::ORACLE, 100_100);
+    assert!(!is_stale(&mut venue, trader, 100_000));
+}
+
+#[test]
+fn far_prices_on_both_sides_of_the_typed_one_do_not_open_it() {
+    let (mut venue, trader) = listed();
+    for cents in [100_000, 1_000, 100_000] {
+        price(&mut venue, SenderId::ORACLE, cents);
+        assert!(is_stale(&mut venue, trader, 10_000));
+        venue.wait(1_000);
+    }
+}
+
 #[test]
 fn one_oracle_of_three_cannot_open_it() {
     let (mut venue, trader) = listed();
