@@ -60,9 +60,11 @@ def build_release() -> None:
         unpacked = Path(tempfile.mkdtemp(dir=BUILT))
         archive = subprocess.run(["git", "archive", RELEASE], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
         subprocess.run(["tar", "-x", "-C", unpacked], input=archive, check=True)
-        with (unpacked / BENCHMARK / "replica.rs").open("a") as replica:
-            replica.write("pub use tidewater_threads::start as start_threads;\n")
         unpacked.rename(source)
+    # Its engine gets no helper threads, which gained it nothing.
+    replica = source / BENCHMARK / "replica.rs"
+    if ", crew: &Crew" in (text := replica.read_text()):
+        replica.write_text(text.replace(", crew: &Crew", "").replace("crew.clone()", "Crew::default()"))
     for name in ("main.rs", "kept.rs", "turns.rs"):
         ours, its = ROOT / BENCHMARK / name, source / BENCHMARK / name
         if not its.exists() or its.read_bytes() != ours.read_bytes():
@@ -84,7 +86,8 @@ def take_turns(row: str, options: argparse.Namespace, traffic: str) -> list[Figu
     # The checkout starts first, since it makes the commits.
     other = (options.against, options.rules) if options.against else (BUILT / "release", RELEASES_RULES)
     for program, rules in ((BUILT / "checkout", options.rules), other):
-        settings = {"RULES": str(rules), "THREADS": str(options.threads), "TRAFFIC": traffic, "TURNS": "1"}
+        # An earlier build may have helper threads.
+        settings = {"RULES": str(rules), "THREADS": "1", "TRAFFIC": traffic, "TURNS": "1"}
         settings |= {} if options.seed is None else {"SEED": str(options.seed)}
         environment = os.environ | settings | {"MIMALLOC_PURGE_DELAY": "-1"}
         child = subprocess.Popen(
@@ -112,7 +115,6 @@ def main() -> int:
     parser.add_argument("--profile", default="release", help="the checkout's; `quick` builds sooner")
     parser.add_argument("--no-build", action="store_true", help="use what the last run built")
     parser.add_argument("--rules", type=int, default=RELEASES_RULES, help="the checkout's")
-    parser.add_argument("--threads", type=int, default=1)
     parser.add_argument(
         "--against", type=Path, help="a copy of an earlier target/time-executor/checkout, in the release's place"
     )

@@ -33,7 +33,7 @@ class MoreFaults(Faults):
                 await asyncio.sleep(0.02)
 
     async def pause_three(self) -> None:
-        """Their engines are then behind, which is when they use all their threads."""
+        """Their engines must then catch up at full speed."""
         async with self._fault("pause", nodes := self._venue.of(await self._replicas(3))):
             await self._freeze(nodes, 1.5)
 

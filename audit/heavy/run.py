@@ -195,17 +195,12 @@ class Run:
 
     async def _watch(self) -> None:
         """Notes the most that any node has shown of what the scene must go through."""
-        nodes, helped = self._venue.nodes + self._venue.relays, set()
+        nodes = self._venue.nodes + self._venue.relays
         while True:
             most: Counter[str] = Counter()
-            for node, metrics in zip(
-                nodes, await asyncio.gather(*map(self._venue.metrics, nodes)), strict=True
-            ):
+            for metrics in await asyncio.gather(*map(self._venue.metrics, nodes)):
                 most |= metrics
-                helped |= {node.name} if metrics["helper_ticks"] > 1 else set()
-            most["replicas whose helpers worked"] = len(helped)
-            names = (*self._scene.must_show, "helper_ticks")
-            self._recorder.write("shown", **{name: most[name] for name in names})
+            self._recorder.write("shown", **{name: most[name] for name in self._scene.must_show})
             await asyncio.sleep(1)
 
     def _script(self, faults: MoreFaults) -> Iterator[Fault]:

@@ -24,7 +24,7 @@ _TRADING = ("stops that filled", "isolated fills that were forced", "moves of ma
 _STORE = ("archive_spans_made_total", "archive_store_reads_total")
 _EDGE = ("relay_streams", *_STORE)
 _ADMISSION = ("refused_by_engine_total", "takes that were cut", "closing orders of over 4 fills")
-_FAST = ("seconds over 300,000", "replicas whose helpers worked")
+_FAST = ("seconds over 300,000",)
 
 SCENES = {
     scene.name: scene

@@ -1,6 +1,5 @@
-"""A venue across a continent, with relays and a store, whose engines differ in their threads."""
+"""A venue across a continent, with relays and a store."""
 
-import contextlib
 import os
 import re
 from collections import Counter
@@ -13,8 +12,6 @@ from audit.rig.layout import HOST, REPLICAS, Node, host_list
 from audit.rig.relay import Link
 from audit.rig.venue import Venue, page_of
 
-THREADS = [1, 2, 3, 1, 4, 2, 3]
-"""By replica. The follower has one."""
 RELAY_REGIONS = [0, 0, 0, 1, 2]
 """Region 0 has three, so that one is fed by other relays."""
 
@@ -53,9 +50,8 @@ class Continent(Venue):
         self._add_settings("[history]", "span_blocks = 256\ncache_mb = 100")
 
     def _program(self, node: Node) -> list[str | Path]:
-        threads = 1 if node.replica is None else THREADS[node.replica]
         group = [f"--regid={self._firewall.groups[node.name]}", "--clear-groups"]
-        return [*group, "env", f"TIDEWATER_THREADS={threads}", *self.release_of(node)]
+        return [*group, "env", *self.release_of(node)]
 
     def release_of(self, node: Node) -> list[str | Path]:
         later = self.upgraded.get(node.name)
@@ -65,14 +61,10 @@ class Continent(Venue):
         self._firewall.cut(links, reset)
 
     async def metrics(self, node: Node) -> Counter[str]:
-        """Each is summed over its labels. `helper_ticks` is the CPU time of helper threads."""
+        """Each is summed over its labels."""
         sums: Counter[str] = Counter()
         for line in (await page_of(node, "/metrics")).splitlines():
             if line.startswith("tidewater_"):
                 name, _, value = line.removeprefix("tidewater_").rpartition(" ")
                 sums[name.partition("{")[0]] += int(float(value))
-        with contextlib.suppress(OSError, KeyError):
-            for stat in Path(f"/proc/{self._processes[node.name].pid}/task").glob("*/stat"):
-                name, _, rest = stat.read_text().rpartition(")")
-                sums["helper_ticks"] += int(rest.split()[11]) * ("(helper-" in name)
         return sums

@@ -33,9 +33,8 @@ pub struct Args {
     /// Only so that its error can name the command that replaced it.
     #[arg(long, hide = true)]
     force_start: bool,
-    /// For a primary or a follower: the most threads that its engine uses while it is behind. It has work for five
-    /// [default: a third of its share of the machine's cores, up to 3]
-    #[arg(long, env = "TIDEWATER_THREADS")]
+    /// Release 0.5.0 gave its engine helper threads. This is ignored, so that its command lines still work.
+    #[arg(long, hide = true)]
     threads: Option<NonZeroUsize>,
     /// For a primary or a gateway: no shorter pause of the venue is an outage. Raise it only on a venue for tests, whose
     /// machine may stall: takes then trade at once against quotes that makers could not cancel
@@ -108,7 +107,6 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     let options = Options {
         launched: args.launched,
         core: args.core,
-        threads: args.threads,
         frugal: args.machine.frugal,
         least_outage_us: 1_000 * args.outage_ms.unwrap_or(0),
         api_connections: args.api_connections,

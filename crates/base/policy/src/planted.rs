@@ -56,8 +56,8 @@ bugs! {
     RefuseWhatIsInDoubt,
     /// A restarted replica counts as caught up once it has the anchors, before it has their batches or state.
     RejoinWithoutBatches,
-    /// The engine's lean path runs an entry that it has refused.
-    RunWhatTheLeanPathRefused,
+    /// The engine's direct path runs an entry that it has refused.
+    RunWhatTheDirectPathRefused,
     /// The engine runs an entry that it has refused.
     RunWhatWasRefused,
     /// The leader seals blocks without waiting for the gateways' watermarks.

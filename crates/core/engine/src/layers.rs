@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 /// Each may name only those before it, and none the whole engine.
-const OWNERS: &str = "limits crew store pipeline scope clock block incoming controls policy shares \
+const OWNERS: &str = "limits shortcuts store pipeline scope clock block incoming controls policy shares \
                       keys markets accounts access fences books risk";
 
 fn code_under(path: &Path) -> String {

@@ -42,8 +42,10 @@
 //! | If the venue fires it | A line in `seal`'s `run_phases` |
 //! | It is checked, trades and rests | `books::place` |
 //!
-//! To follow a message, start at `messages`. A new check on orders or cancels, or a new tie to a resting order, also
-//! belongs in `messages::lean`, which is how a [`Crew`] of threads shares the work.
+//! To follow a message, start at `messages::intake`. Every entry may go through `Engine::commit`. Plain cancels and post-only
+//! orders mostly take `messages::direct`, which skips those of its steps that would do nothing. So a new step in `commit` needs a
+//! line there. A new check on orders goes in `books::place`, and `books::headroom` must say no wherever it could fail. Tests
+//! compare an engine that takes its [`Shortcuts`] with one that takes none.
 
 mod access;
 mod accounts;
@@ -51,7 +53,6 @@ mod block;
 mod books;
 mod clock;
 mod controls;
-mod crew;
 mod engine;
 mod fences;
 mod incoming;
@@ -66,15 +67,16 @@ mod risk;
 mod scope;
 mod seal;
 mod shares;
+mod shortcuts;
 mod snapshot;
 mod store;
 
-pub use crew::{Crew, Helpers};
 pub use engine::Engine;
 pub use keys::RetiredKeys;
 pub use messages::Applied;
 pub use queries::FrozenAudit;
 pub use risk::Pledge;
+pub use shortcuts::Shortcuts;
 pub use snapshot::Snapshot;
 
 // The unit tests share the integration tests' harness, which calls this crate by its name.

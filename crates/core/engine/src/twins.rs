@@ -5,8 +5,8 @@
 //! from `FIRST_SEED` on.
 
 mod differential;
-mod lean;
 mod rough;
+mod shortcuts;
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};

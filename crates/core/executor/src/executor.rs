@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_archivist::{
     Archivist, Borrowed, Conditions, Event, Forks, HEAVY_PER_S, Loaded, Queue, Report, Request, Start,
 };
-use tidewater_engine::Crew;
+use tidewater_engine::Shortcuts;
 use tidewater_policy::timers::Timers;
 use tidewater_runner::{Progress, Runner, Sealed};
 use tidewater_types::block::{Block, BlockHeader};
@@ -59,7 +59,7 @@ pub struct Executor {
     is_draining: bool,
     feed: Box<dyn Feed>,
     runner: Runner,
-    crew: Crew,
+    shortcuts: Shortcuts,
     /// To the archivist, with what it last said and what it was last told.
     queue: Queue,
     report: Report,
@@ -156,7 +156,7 @@ impl Executor {
             is_draining: false,
             feed,
             runner,
-            crew: Crew::default(),
+            shortcuts: Shortcuts::default(),
             surge: Surge::default(),
             notices: Notices::default(),
             requests: Requests::new(),
@@ -178,9 +178,9 @@ impl Executor {
         self
     }
 
-    /// The threads that its engine may use.
-    pub fn with_crew(self, crew: Crew) -> Self {
-        Self { crew, ..self }
+    /// For tests, which compare engines that take different ones.
+    pub fn with_shortcuts(self, shortcuts: Shortcuts) -> Self {
+        Self { shortcuts, ..self }
     }
 
     /// Whether the archivist has been sent anything since the last call, and so must be polled.
@@ -205,9 +205,8 @@ impl Executor {
 
     /// Runs committed work for a short while, and says whether more may be ready.
     fn execute(&mut self, now_us: Micros, out: &mut Outbox) -> Result<bool, Halt> {
-        self.crew.set_behind(self.feed.has_backlog());
         // A snapshot, or a change of rules, brings another engine.
-        self.runner.engine.live_mut().into_iter().for_each(|engine| engine.set_crew(self.crew.clone()));
+        self.runner.engine.live_mut().into_iter().for_each(|engine| engine.set_shortcuts(self.shortcuts));
         let (mut work, mut sealed) = (0, None);
         let more = loop {
             let mut notify = |gateway, notice, quiet| self.notices.push(gateway, notice, quiet);

@@ -39,11 +39,6 @@ pub trait Feed: Send {
     /// Whether the state is fresh enough to answer from.
     fn is_caught_up(&self) -> bool;
 
-    /// Whether jobs may be piling up.
-    fn has_backlog(&self) -> bool {
-        true
-    }
-
     /// Adds metrics, and says what it waits for unless it is caught up.
     fn describe(&self, status: &mut Status);
 }

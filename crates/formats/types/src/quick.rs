@@ -136,6 +136,11 @@ fn take_order(bytes: &mut &[u8]) -> Option<Order> {
     })
 }
 
+#[inline(always)]
+pub(crate) fn encode_order(order: &Order) -> [u8; ORDER_BYTES] {
+    *Cursor::new(&mut [0; MOST_BYTES]).order(order).bytes.first_chunk().expect("it is longer")
+}
+
 /// The most that a [`Cursor`] is asked to hold.
 pub const MOST_BYTES: usize = 96;
 

@@ -59,8 +59,6 @@ pub struct Options {
     pub launched: bool,
     /// The core for the process's busiest thread, which in a primary is its executor's.
     pub core: Option<usize>,
-    /// The most threads for an engine. By default, as suits the machine.
-    pub threads: Option<NonZeroUsize>,
     /// Its log writes little ahead, which makes a burst's syncs slower.
     pub frugal: bool,
     /// For a primary or a gateway: no shorter pause is an outage.

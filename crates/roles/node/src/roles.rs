@@ -67,7 +67,6 @@ pub(crate) fn run(
                 Role::Replica(replica),
                 cluster.history,
                 disk_waking(&mut driver, bell.ring.clone())?,
-                options,
             )?;
             archivist
                 .check_history(driver.epochs.lineage.epoch_tag())
@@ -99,14 +98,8 @@ pub(crate) fn run(
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            let (executor, mut archivist) = executor(
-                cluster,
-                node,
-                role,
-                history,
-                disk_waking(&mut driver, bell.ring.clone())?,
-                options,
-            )?;
+            let (executor, mut archivist) =
+                executor(cluster, node, role, history, disk_waking(&mut driver, bell.ring.clone())?)?;
             archivist
                 .check_history(driver.epochs.lineage.epoch_tag())
                 .map_err(|it| Stop::for_good(it.into()))?;
@@ -144,20 +137,12 @@ fn open_store(cluster: &ClusterFile) -> Result<Option<Arc<dyn tidewater_archive:
     Ok(Some(Arc::new(bucket.of_venue(&cluster.genesis()))))
 }
 
-fn suitable_threads(cluster: &ClusterFile, node: NodeId) -> usize {
-    let here = &cluster.nodes_by_host()[cluster.host(node)];
-    tidewater_threads::suitable(
-        here.iter().filter(|it| matches!(it, NodeId::Executor(_) | NodeId::Follower(_))).count(),
-    )
-}
-
 fn executor(
     cluster: &ClusterFile,
     node: NodeId,
     role: Role,
     history: Retention,
     disk: Box<RealDisk>,
-    options: Options,
 ) -> Result<(Executor, Archivist)> {
     let rank = if let Role::Replica(replica) = role { replica.index() } else { 0 };
     let folder = cluster.folder.data(node);
@@ -165,8 +150,6 @@ fn executor(
     let index = tidewater_index::OnDisk::new(folder.join("index")).discarding(discards);
     let (executor, archivist) = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?;
     let executor = executor.restored_into(cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default());
-    let threads = options.threads.map_or_else(|| suitable_threads(cluster, node), usize::from);
-    let executor = executor.with_crew(tidewater_threads::start(threads)?);
     let archives = cluster.follower_ids().map(|id| cluster.follower(id)).filter(|it| it.archive);
     let archive_from = archives.map(|it| it.archive_from.unwrap_or(1)).min();
     let archivist = archivist.with_index(Box::new(index), rank).with_an_archive_from(archive_from);

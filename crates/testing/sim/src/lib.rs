@@ -84,7 +84,6 @@
 
 mod agenda;
 mod clients;
-mod crews;
 mod disks;
 mod nemesis;
 mod network;
@@ -93,6 +92,7 @@ mod outcome;
 mod probes;
 mod proofs;
 mod scenario;
+mod shortcuts;
 mod story;
 mod witness;
 mod world;

@@ -216,7 +216,7 @@ impl Node {
             {
                 archivist = archivist.with_indexers(replica, &scenario.layout, 0);
             }
-            let executor = executor.with_crew(crate::crews::at(self.site));
+            let executor = executor.with_shortcuts(crate::shortcuts::at(self.site));
             io::Result::Ok(Program::Executor(Box::new((executor, archivist).into())))
         };
         let relay = |number| NodeId::Relay(RelayId(number));

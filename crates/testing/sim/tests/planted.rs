@@ -21,7 +21,7 @@
 //! | `KeepRefusedKeys`, `SealWithoutWatermarks` | `late` |
 //! | `RefuseByKey`, `RefuseWhatIsInDoubt`, `RunWhatWasRefused` | `refused_but_executed` |
 //! | `ReadOnOldBallots`, `ReadWithAnyFour` | A stale read |
-//! | `RunWhatTheLeanPathRefused` | `diverged` |
+//! | `RunWhatTheDirectPathRefused` | `diverged` |
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -51,7 +51,7 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::ReadWithAnyFour => (Ambush::HideTheOnlyGoodDisk, "stale read"),
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
         Bug::RefuseByKey => (Ambush::SlowTheLinksIntoLumps, "refused_but_executed"),
-        Bug::RunWhatTheLeanPathRefused => (Ambush::CutOffAGateway, "diverged"),
+        Bug::RunWhatTheDirectPathRefused => (Ambush::CutOffAGateway, "diverged"),
         Bug::RefuseWhatIsInDoubt | Bug::RunWhatWasRefused => (Ambush::CutOffAGateway, "refused_but_executed"),
         Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
         Bug::SealWithoutWatermarks => (Ambush::HearLate, "late"),
@@ -71,7 +71,10 @@ fn failure(bug: Bug, seed: u64, is_planted: bool) -> Option<String> {
         }
         if matches!(
             bug,
-            Bug::KeepRefusedKeys | Bug::RefuseByKey | Bug::RunWhatTheLeanPathRefused | Bug::RunWhatWasRefused
+            Bug::KeepRefusedKeys
+                | Bug::RefuseByKey
+                | Bug::RunWhatTheDirectPathRefused
+                | Bug::RunWhatWasRefused
         ) {
             refuse_at_random(2);
         }

@@ -4,7 +4,7 @@
 //! Gateways may not know that yet, so each message and query says which key it came by, and is judged here.
 
 use tidewater_types::admin::{LoggedOut, Logout};
-use tidewater_types::batch::Routed;
+use tidewater_types::block::OrderRef;
 use tidewater_types::login::{Generation, Login, Signatory};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
@@ -43,17 +43,18 @@ impl Access {
     #[inline(always)]
     pub fn why_void(
         &self,
-        Routed { entry, signatory, .. }: &Routed,
+        OrderRef { sender, key }: OrderRef,
+        signatory: Option<&Signatory>,
         now: UnixMillis,
         may_be_early: impl FnOnce() -> bool,
     ) -> Option<Rejection> {
-        if entry.key.created() > now.saturating_add(KEY_LEAD_MS) && !may_be_early() {
+        if key.created() > now.saturating_add(KEY_LEAD_MS) && !may_be_early() {
             return Some(Rejection::KeyInFuture);
         }
-        if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {
+        if signatory.is_none() && !self.registry.is_rekeyed(sender) {
             return None;
         }
-        self.check_signatory(entry.sender, signatory.as_deref().copied().unwrap_or_default(), now).err()
+        self.check_signatory(sender, signatory.copied().unwrap_or_default(), now).err()
     }
 
     #[inline(never)]

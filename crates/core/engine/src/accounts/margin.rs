@@ -7,7 +7,7 @@
 use std::cell::OnceCell;
 use std::ops::Deref;
 
-use tidewater_types::{Order, Price, Side, Size, TimeInForce};
+use tidewater_types::{AccountId, MarketId, Order, Price, Side, Size, TimeInForce};
 
 use super::Accounts;
 use super::account::{Position, Standing, closable};
@@ -102,6 +102,27 @@ impl Deref for Checked {
 }
 
 impl Accounts {
+    /// The most initial margin that one more lot can need, while the market stays within its bounds and the position reaches no
+    /// new tier. `None` if the position may be isolated.
+    #[inline(always)]
+    pub fn most_lot_margin(&self, markets: &Markets, account: AccountId, market: MarketId) -> Option<i64> {
+        let most = markets.bounds(market).most_margin;
+        match self.is_plain(account) {
+            true => Some(most),
+            false if self.may_isolate(account) => None,
+            // As with no leverage at all.
+            false => most.checked_mul(markets[market].spec.max_leverage.into()),
+        }
+    }
+
+    /// Whether the cross pool has so much free margin, beyond its unpaid funding and what its stale markets hold back.
+    #[inline(always)]
+    pub fn can_spare(&mut self, markets: &Markets, account: AccountId, needed: i128) -> bool {
+        let owed = self.debtors().owed_by(account.into(), self, markets).max(0);
+        let needed = needed + owed + self.held_for_stale(markets, account);
+        self.least_free(markets, account, needed) >= needed
+    }
+
     #[inline]
     pub fn check_margin(
         &mut self,

@@ -67,6 +67,12 @@ impl Accounts {
         !self.unusual.contains(account.0)
     }
 
+    /// It may say yes although none of its positions is isolated any longer.
+    #[inline(always)]
+    pub fn may_isolate(&self, account: AccountId) -> bool {
+        self.isolating.contains(account.0)
+    }
+
     pub(super) fn change_setting(
         &mut self,
         account: AccountId,
@@ -79,6 +85,9 @@ impl Accounts {
             self.settings.insert(self.setting(account, market))
         });
         self.settings.update(slot, change);
+        if self.settings[slot].is_isolated {
+            self.isolating.insert(account.0);
+        }
     }
 
     pub(super) fn derive_settings(&mut self) {

@@ -3,10 +3,10 @@
 //! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
 
 mod authority;
-mod behind;
 mod exits;
 mod expiry;
 mod far_limits;
+mod headroom;
 mod idle;
 mod labels;
 mod levels;
@@ -18,7 +18,6 @@ mod order;
 mod orders;
 mod overdue;
 mod place;
-mod plain;
 mod prefetch;
 mod queue;
 mod quotes;
@@ -34,10 +33,10 @@ mod ticks;
 mod views;
 
 use foldhash::HashSet;
+use tidewater_types::block::OrderRef;
 use tidewater_types::seal::Seal;
 use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
 
-pub use self::behind::{MOVES_PER_CHANGE, Moves, OrderRows};
 use self::idle::EvictionCursors;
 use self::labels::Labels;
 use self::levels::{Level, Levels};
@@ -46,8 +45,7 @@ use self::matching::Plan;
 pub use self::matching::Taker;
 use self::notes::Note;
 use self::order::OrderId;
-pub use self::order::{Location, Resting, order_id};
-pub use self::plain::Part;
+pub use self::order::{Resting, order_id};
 pub use self::prefetch::{Guesses, Loader, Notes, Placing};
 use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
@@ -65,7 +63,8 @@ use crate::fences::Fences;
 use crate::limits::{EXPIRED_PER_BLOCK, SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use crate::markets::Markets;
 use crate::scope::Scope;
-use crate::store::{Ordered, Sighting, Table};
+use crate::shortcuts::Shortcuts;
+use crate::store::{Keyed, Ordered, Sighting, Slot, Table};
 
 #[derive(Default)]
 pub struct Books {
@@ -93,12 +92,12 @@ pub struct Books {
 
     // Scratch, which decides nothing.
     plan: Plan,
-    followed: Box<behind::Followed>,
     eviction: EvictionCursors,
     /// Every overdue timer with an order in these has been fired.
     searched_for_overdue: HashSet<Scope>,
     unplaced: Vec<Resting>,
     pace: Pace,
+    pub shortcuts: Shortcuts,
 }
 
 /// The books, with all that changes when an order joins, trades or leaves.
@@ -157,10 +156,10 @@ impl Books {
         self.orders.by_id(id)
     }
 
-    /// The order with this id, unless it is dead. `guess` may be wrong, but for its hash.
+    /// The order in this slot, if it has this name and is not dead.
     #[inline(always)]
-    pub fn locate(&self, id: OrderId, guess: Sighting) -> Option<(Sighting, &Resting)> {
-        self.orders.locate(id, guess).filter(|(_, order)| !self.is_dead(order))
+    pub fn alive_at(&self, OrderRef { sender, key }: OrderRef, slot: Slot) -> Option<&Resting> {
+        self.orders.get(slot).filter(|order| order.id() == order_id(sender, key) && !self.is_dead(order))
     }
 
     /// The guess for an id that has not been looked for yet.

@@ -21,7 +21,7 @@ impl Trading<'_> {
     }
 
     /// `level` is a guess.
-    #[inline]
+    #[inline(always)]
     pub(super) fn rest(&mut self, mut order: Resting, level: Slot) -> Slot {
         let slot = self.books.orders.next_slot();
         self.expose(&order, order.remaining.0.into());
@@ -145,7 +145,7 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// And all else that is tied to it. [`OrderRows::plain`](super::OrderRows::plain) must know of each.
+    /// And all else that is tied to it.
     #[inline(always)]
     pub(super) fn drop_notes(&mut self, order: &Resting) {
         if order.is_noted() {

@@ -22,13 +22,51 @@ use crate::store::Slot;
 
 impl Trading<'_> {
     /// The stake must be right. `inherited` is how much of its size the orders that it amends have filled.
-    #[inline]
+    #[inline(always)]
     pub fn place(
+        &mut self,
+        incoming @ &Incoming { name: OrderRef { sender, key }, terms: order, .. }: &Incoming,
+        guesses @ Guesses { stake, level }: Guesses,
+        priority: Priority,
+        inherited: Size,
+    ) -> Result<Effect, Rejection> {
+        let Order { account, market, side, price, size, .. } = *order;
+        let Stake { position, is_limited, .. } = self.books.stakes.slab[stake];
+        let has_headroom = !is_limited && inherited.0 == 0 && self.has_headroom(sender, order);
+        if has_headroom
+            && may_rest(order)
+            && !self.crosses(order, price)
+            && !self.books.sweeps.may_kill(priority)
+        {
+            let (remaining, reduce_only, location) = (size, false, Location::new(stake, position));
+            self.rest(
+                Resting {
+                    key,
+                    priority,
+                    sender,
+                    account,
+                    price,
+                    remaining,
+                    market,
+                    side,
+                    reduce_only,
+                    location,
+                },
+                level,
+            );
+            return Ok(Effect::Placed { market, filled: Size(0), resting: size });
+        }
+        self.aside().place_in_full(&{ *incoming }, guesses, priority, inherited, has_headroom)
+    }
+
+    #[inline(never)]
+    fn place_in_full(
         &mut self,
         &Incoming { name, terms: order, has_fired, .. }: &Incoming,
         Guesses { stake, level }: Guesses,
         priority: Priority,
         inherited: Size,
+        has_headroom: bool,
     ) -> Result<Effect, Rejection> {
         let OrderRef { sender, key } = name;
         let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
@@ -36,14 +74,9 @@ impl Trading<'_> {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
         let position = self.books.stakes.slab[stake].position;
-        self.controls.check_open()?;
-        let asked = self.markets[market].check_price(order, self.now)?;
-        let price = self.affordable_limit(order, position, asked);
-        let size = loop {
-            match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
-                Err(rejection) if self.make_room(sender, account, rejection) => {}
-                result => break result?,
-            }
+        let (asked, price, size) = match has_headroom {
+            true => (order.price, order.price, order.size),
+            false => self.check_exactly(sender, order, stake, Size(order.size.0 - inherited.0))?,
         };
         if self.any_passable() && self.crosses(order, price) {
             self.pass_front((market, side.opposite()), price);
@@ -130,6 +163,26 @@ impl Trading<'_> {
         Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
     }
 
+    /// Returns the limit that the order asks for, the one that its margin pays for, and what it may trade.
+    #[inline]
+    fn check_exactly(
+        &mut self,
+        sender: SenderId,
+        order: &Order,
+        stake: Slot,
+        unfilled: Size,
+    ) -> Result<(Price, Price, Size), Rejection> {
+        self.controls.check_open()?;
+        let asked = self.markets[order.market].check_price(order, self.now)?;
+        let price = self.affordable_limit(order, self.books.stakes.slab[stake].position, asked);
+        loop {
+            match self.check_limits(sender, order, stake, price, unfilled) {
+                Err(rejection) if self.make_room(sender, order.account, rejection) => {}
+                result => return result.map(|size| (asked, price, size)),
+            }
+        }
+    }
+
     /// Plans an order's trades as far as its holder's share pays for them, and counts their steps.
     #[inline]
     fn plan_take(
@@ -188,10 +241,15 @@ impl Trading<'_> {
     }
 
     #[inline]
-    fn checked(&self, order: &Order) -> Checked {
+    pub(super) fn taker_fee_ppm(&self, order: &Order) -> i32 {
         let pays_own = order.time_in_force != TimeInForce::PostOnly;
         let own = pays_own.then(|| self.access.fees_of(self.accounts, order.account)).flatten();
-        Checked::new(*order, FeeRates::in_market(&self.markets[order.market].spec, own).taker_fee_ppm)
+        FeeRates::in_market(&self.markets[order.market].spec, own).taker_fee_ppm
+    }
+
+    #[inline]
+    fn checked(&self, order: &Order) -> Checked {
+        Checked::new(*order, self.taker_fee_ppm(order))
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use crate::accounts::Accounts;
 use crate::incoming::may_rest;
 use crate::keys::{Keys, Probe};
 use crate::markets::Markets;
-use crate::pipeline::{GAP, Prefetch};
+use crate::pipeline::Prefetch;
 use crate::store::{Keyed, NONE, Sighting, Slab, Slot};
 
 /// What one stage leaves for the next.
@@ -69,6 +69,8 @@ pub struct Placing {
     /// Of its name.
     hash: u32,
     may_rest: bool,
+    /// About how many orders will rest before it.
+    ahead: usize,
 }
 
 impl Placing {
@@ -77,6 +79,7 @@ impl Placing {
         sender: SenderId,
         order @ &Order { account, market, side, price, .. }: &Order,
         hash: u32,
+        ahead: usize,
     ) -> Self {
         Self {
             account,
@@ -85,25 +88,30 @@ impl Placing {
             level: level_id(market, side, price),
             hash,
             may_rest: may_rest(order),
+            ahead,
         }
     }
 }
 
 impl Books {
-    /// Its row is on its way. `step` is 0 and then 1.
+    /// Its row is on its way. `step` is 0 and then 1. Says whether step 1 has anything to load.
     #[inline(always)]
-    pub(super) fn prefetch_removal(&self, accounts: &Accounts, order: &Resting, step: usize) {
+    pub(super) fn prefetch_removal(&self, accounts: &Accounts, order: &Resting, step: usize) -> bool {
         if step == 0 {
             self.levels.prefetch_removal(order);
             self.stakes.slab.prefetch_row(order.stake());
             self.stakes.prefetch_counts(order.account, order.sender);
             accounts.positions().prefetch_row(order.position());
             accounts.prefetch_margin(order.account);
+            if order.is_noted() {
+                self.notes.prefetch_index(self.notes.hash(order.name()));
+            }
         } else if order.location.cell.is_linked()
             && let Some(stake) = self.stakes.slab.get(order.stake())
         {
             stake.orders.prefetch(order.location.cell);
         }
+        order.location.cell.is_linked()
     }
 
     /// For an order that is about to rest.
@@ -136,7 +144,7 @@ impl Loader<'_> {
         }
     }
 
-    /// For the order that a cancel or a replace names.
+    /// For the order that a cancel or a replace names. Stage 2 says whether stage 3 has anything to load.
     #[inline(always)]
     pub fn prefetch_cancel(
         self,
@@ -144,23 +152,37 @@ impl Loader<'_> {
         &OrderRef { sender, key }: &OrderRef,
         stage: usize,
         Sighting { slot, hash }: &mut Sighting,
-    ) {
+    ) -> bool {
         let orders = &self.books.orders;
         match stage {
-            0 => *hash = look_up(orders, order_id(sender, key)),
-            1 => {
-                *slot = guess(orders, *hash);
-                // An order that is not resting is looked for among the keys.
-                if *slot == NONE {
-                    keys.prefetch(Probe::new(key, *hash));
-                }
+            0 => {
+                *hash = orders.hash(order_id(sender, key));
+                orders.prefetch_insertion_at(*hash);
             }
+            1 => {
+                *slot = orders.glance(*hash);
+                orders.prefetch_row(*slot);
+            }
+            2 => match orders.get(*slot) {
+                Some(order) => return self.books.prefetch_removal(self.accounts, order, 0),
+                None => {
+                    *slot = guess(orders, *hash);
+                    // An order that is not resting is looked for among the keys.
+                    if *slot == NONE {
+                        keys.prefetch(Probe::new(key, *hash));
+                        self.access.grants().prefetch_agents(sender);
+                        self.accounts.prefetch_owns_any(sender);
+                    }
+                }
+            },
             _ => match orders.get(*slot) {
-                Some(order) => self.books.prefetch_removal(self.accounts, order, stage - 2),
-                None if stage == 2 => keys.prefetch_row(Probe::new(key, *hash)),
-                None => {}
+                Some(order) => {
+                    (0..2).for_each(|step| _ = self.books.prefetch_removal(self.accounts, order, step))
+                }
+                None => keys.prefetch_row(Probe::new(key, *hash)),
             },
         }
+        true
     }
 
     #[inline(always)]
@@ -193,13 +215,14 @@ impl Loader<'_> {
                     let oldest = self.access.grants().versions.oldest_that_holds(account);
                     *grant_steps = (!stake.is_authorised_at(oldest)).into();
                 }
-                orders.prefetch_free(2 * GAP);
             }
             _ => {
                 if order.may_rest {
                     orders.prefetch_insertion_at(order.hash);
+                    orders.prefetch_free(order.ahead);
                 }
                 self.markets.prefetch(market);
+                levels.prefetch_sides(market);
                 if let Some(level) = levels.slab.get(level.slot) {
                     levels.queues.prefetch_end(level.orders);
                 }
@@ -309,7 +332,7 @@ impl Prefetch<Trading<'_>> for Slot {
             1 => {
                 notes.named = Sighting { slot: *self, hash: look_up(&books.orders, books.orders[*self].id()) }
             }
-            _ => books.prefetch_removal(accounts, &books.orders[*self], stage - 2),
+            _ => _ = books.prefetch_removal(accounts, &books.orders[*self], stage - 2),
         }
     }
 }

@@ -268,11 +268,6 @@ impl Stakes {
 
     #[inline(always)]
     pub fn prefetch_counts(&self, account: AccountId, sender: SenderId) {
-        self.prefetch_counts_by(account, sender, prefetch);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_counts_by(&self, account: AccountId, sender: SenderId, prefetch: impl Fn(*const u32)) {
         prefetch(self.by_account.as_ptr().wrapping_add(account.0 as usize));
         prefetch(self.by_sender.as_ptr().wrapping_add(sender.0 as usize));
     }

@@ -4,7 +4,7 @@ use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::{AccountId, Key, MarketId, Size};
 
-use super::Trading;
+use super::{Books, Resting, Trading};
 use crate::incoming::Incoming;
 use crate::limits::STEPS_PER_ORDER_MET;
 
@@ -23,6 +23,15 @@ impl Legacy {
     #[inline(always)]
     pub fn empty(name: OrderRef) -> Self {
         Self { name, label: None, filled: Size(0), pair: None }
+    }
+}
+
+impl Books {
+    /// Whether an order that replaces this one, and does not amend it, would get nothing from it.
+    #[inline(always)]
+    pub fn leaves_nothing(&self, order: &Resting) -> bool {
+        !order.is_noted()
+            || self.labels.of(order.name()).is_none() && self.stops.watching(order.name()).is_none()
     }
 }
 

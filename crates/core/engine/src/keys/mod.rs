@@ -161,28 +161,10 @@ impl Keys {
         Some((Ticket { bucket: bucket.number, slot }, is_cancelled))
     }
 
-    /// Claims a key and settles it, in one step. False, with nothing done, if it is known or its deadline has passed.
+    /// `None` unless the key is surely new and in time, and its bucket open. `hash` is that of its [`name_id`]. It reads no row.
     #[inline(always)]
-    pub fn add(
-        &mut self,
-        sender: SenderId,
-        key: Key,
-        content: Fingerprint,
-        now: UnixMillis,
-        outcome: Outcome,
-    ) -> bool {
-        let Some(bucket) = self.bucket_for(key, now, outcome.height) else { return false };
-        let name = Name::new(sender, key);
-        let Err(vacancy) = bucket.find(sender, key) else { return false };
-        let blocks = outcome.height.since(bucket.first_height);
-        bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content).ran(blocks, outcome.effect));
-        true
-    }
-
-    /// `None` unless the key is surely new, and its bucket open. It reads no row.
-    #[inline(always)]
-    pub fn opening(&self, Probe { created, hash }: Probe) -> Option<Opening> {
-        let place = self.place(created / BUCKET_MS).ok()?;
+    pub fn opening(&self, key: Key, hash: u32, now: UnixMillis) -> Option<Opening> {
+        let place = self.place(bucket_number(key)).ok().filter(|_| key.deadline() >= now)?;
         Some(Opening(place, self.buckets[place].index.find(hash, |_| true).err()?))
     }
 
@@ -191,7 +173,7 @@ impl Keys {
     pub fn fill(
         &mut self,
         Opening(place, vacancy): Opening,
-        (sender, key): (SenderId, Key),
+        OrderRef { sender, key }: OrderRef,
         content: Fingerprint,
         outcome: Outcome,
     ) {
@@ -234,11 +216,6 @@ impl Keys {
 
     pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
         self.stage(sender, key) == Some(Stage::QueuedAndCancelled)
-    }
-
-    /// Whether a cancel has named the key, and no copy of it has come.
-    pub fn is_awaited(&self, sender: SenderId, key: Key) -> bool {
-        self.stage(sender, key) == Some(Stage::Awaited)
     }
 
     fn stage(&self, sender: SenderId, key: Key) -> Option<Stage> {

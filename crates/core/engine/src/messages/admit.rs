@@ -7,16 +7,30 @@ use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
 use tidewater_types::peer::Refused;
-use tidewater_types::{Class, Entry, Fate, HolderId, Key};
+use tidewater_types::stamp::Stamp;
+use tidewater_types::{Class, Entry, Fate, GatewayId, HolderId};
 
-use super::cost::offer;
-use super::desk::Desk;
 use crate::Engine;
+use crate::block::name_of;
 use crate::books::Notes;
 
-#[inline(always)]
-fn is_doomed((key, attempt, class): (Key, Attempt, Class)) -> bool {
-    attempt.is_trial || refuses_at_random(key, attempt.serial, class)
+/// All that the verdict on an entry goes by.
+#[derive(Clone, Copy)]
+pub(super) struct Applicant {
+    pub gateway: GatewayId,
+    pub stamp: Stamp,
+    pub name: OrderRef,
+    pub attempt: Attempt,
+    pub class: Class,
+    pub cost: u32,
+    pub is_pull: bool,
+}
+
+impl Applicant {
+    #[inline(always)]
+    fn is_doomed(self) -> bool {
+        self.attempt.is_trial || refuses_at_random(self.name.key, self.attempt.serial, self.class)
+    }
 }
 
 impl Engine {
@@ -46,51 +60,51 @@ impl Engine {
             self.apply(&again, &mut |_, _| {});
         }
     }
-}
 
-impl Desk<'_> {
     /// Only an entry that would claim its key is judged, so a duplicate, a reused key and an expired one get their
     /// own answers and use no share. A trial is always refused.
     #[inline(always)]
     pub(super) fn admit(&mut self, routed: &Routed) -> Result<(), Refused> {
-        let Routed { attempt, entry: Entry { sender, key, ref action }, .. } = *routed;
+        let Routed { gateway, stamp, attempt, entry: ref entry @ Entry { sender, key, ref action }, .. } =
+            *routed;
         let (Some(attempt), Some(class)) = (attempt, action.class()) else { return Ok(()) };
-        if self.admit_unjudged((key, attempt, class), action.cost()) {
+        let (name, cost, is_pull) = (name_of(entry), action.cost(), action.is_pull());
+        let applicant = Applicant { gateway, stamp, name, attempt, class, cost, is_pull };
+        if self.admit_unjudged(applicant) || !attempt.is_trial && self.fate(sender, key) != Fate::Unseen {
             return Ok(());
         }
-        if !attempt.is_trial && self.fate(OrderRef { sender, key }) != Fate::Unseen {
-            return Ok(());
-        }
-        self.judge_share(routed, attempt, class)
+        self.judge_share(applicant)
+    }
+
+    /// For an entry that will claim its key.
+    #[inline(always)]
+    pub(super) fn admit_new(&mut self, applicant: Applicant) -> Result<(), Refused> {
+        if self.admit_unjudged(applicant) { Ok(()) } else { self.judge_share(applicant) }
     }
 
     /// Admits an entry if it makes no difference whose it is. False, with nothing done, if it does.
     #[inline(always)]
-    pub(super) fn admit_unjudged(&mut self, entry: (Key, Attempt, Class), cost: u32) -> bool {
-        !is_doomed(entry) && self.shares.ledger.charge_anyone(cost)
+    fn admit_unjudged(&mut self, applicant: Applicant) -> bool {
+        !applicant.is_doomed() && self.shares.ledger.charge_anyone(applicant.cost)
     }
 
-    /// For a trial, or an entry that would claim its key.
     #[inline(never)]
-    pub(super) fn judge_share(
-        &mut self,
-        routed: &Routed,
-        attempt: Attempt,
-        class: Class,
-    ) -> Result<(), Refused> {
-        let Routed { gateway, stamp, entry: ref entry @ Entry { sender, key, .. }, .. } = *routed;
+    fn judge_share(&mut self, applicant: Applicant) -> Result<(), Refused> {
+        let Applicant { gateway, stamp, name: OrderRef { sender, key }, attempt, class, cost, is_pull } =
+            applicant;
         let Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial } = attempt;
-        let offer = offer((self.access, self.policy, self.clock), entry, stamp);
+        let offer = self.offer_of(sender, class, cost, stamp);
         let verdict = match offer {
-            _ if is_doomed((key, attempt, class)) => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
+            _ if applicant.is_doomed() => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
             Some(offer) => {
-                self.shares.ledger.judge(Offer { waited_ms: waited_ms.into(), is_repeat, is_heavy, ..offer })
+                let waited_ms = waited_ms.into();
+                self.shares.ledger.judge(Offer { waited_ms, is_repeat, is_heavy, is_pull, ..offer })
             }
             None => Ok(()),
         };
         verdict.map_err(|Throttle { rate_per_s, retry_after_ms }| {
             let holder = offer.map_or(HolderId(sender.0), |offer| offer.holder);
-            let cost = if is_trial { 0 } else { entry.action.cost() };
+            let cost = if is_trial { 0 } else { cost };
             Refused { gateway, serial, sender, key, holder, class, cost, rate_per_s, retry_after_ms }
         })
     }

@@ -8,14 +8,12 @@ use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
 use tidewater_types::stamp::Stamp;
-use tidewater_types::venue::Policy;
 use tidewater_types::{Class, Entry, GatewayId, SenderId};
 
 use super::claim::Claim;
 use crate::Engine;
 use crate::access::Access;
 use crate::block::name_of;
-use crate::clock::Clock;
 use crate::shares::FairShares;
 
 /// A message reached the venue at its stamp, or up to so much earlier.
@@ -28,28 +26,6 @@ pub struct Arrival {
 #[inline(always)]
 pub(super) fn arrival(routed: &Routed) -> Arrival {
     Arrival { stamp: routed.stamp, waited_ms: routed.attempt.map_or(0, |it| it.waited_ms) }
-}
-
-/// `None` for a message that draws on no share.
-#[inline]
-pub(super) fn offer(
-    (access, policy, clock): (&Access, &Policy, &Clock),
-    entry: &Entry,
-    stamp: Stamp,
-) -> Option<Offer> {
-    let (class, holder) = (entry.action.class()?, access.senders().holder(entry.sender)?);
-    Some(Offer {
-        holder,
-        sender: entry.sender,
-        weight: policy.weight(holder),
-        class,
-        cost: entry.action.cost(),
-        stamp_ms: stamp.time(clock.now()),
-        waited_ms: 0,
-        is_repeat: false,
-        is_heavy: false,
-        is_pull: entry.action.is_pull(),
-    })
 }
 
 /// Loads what the ledger's verdict will read, in stages 0 to 2.
@@ -71,9 +47,28 @@ pub(super) fn prefetch_share(
 }
 
 impl Engine {
+    /// `None` for a message that draws on no share.
     #[inline]
-    pub(crate) fn offer(&self, entry: &Entry, stamp: Stamp) -> Option<Offer> {
-        offer((&self.access, self.policy(), &self.clock), entry, stamp)
+    pub(crate) fn offer(&self, Entry { sender, action, .. }: &Entry, stamp: Stamp) -> Option<Offer> {
+        let offer = self.offer_of(*sender, action.class()?, action.cost(), stamp)?;
+        Some(Offer { is_pull: action.is_pull(), ..offer })
+    }
+
+    #[inline(always)]
+    pub(super) fn offer_of(&self, sender: SenderId, class: Class, cost: u32, stamp: Stamp) -> Option<Offer> {
+        let holder = self.access.senders().holder(sender)?;
+        Some(Offer {
+            holder,
+            sender,
+            weight: self.policy().weight(holder),
+            class,
+            cost,
+            stamp_ms: stamp.time(self.clock.now()),
+            waited_ms: 0,
+            is_repeat: false,
+            is_heavy: false,
+            is_pull: false,
+        })
     }
 
     #[inline]

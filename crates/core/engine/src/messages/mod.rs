@@ -8,17 +8,17 @@ mod cancels;
 mod claim;
 mod claimants;
 mod cost;
-mod desk;
+mod direct;
 mod early;
 mod grants;
 mod intake;
-mod lean;
 mod leverage;
 mod markets;
 mod money;
 mod operator;
 mod orders;
 mod outcome;
+mod piece;
 mod prefetch;
 mod queues;
 mod recovery;
@@ -28,22 +28,35 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
-use tidewater_types::{Action, Effect, Entry, Fate, Outcome, Rejection, SenderId};
+use tidewater_types::peer::Notice;
+use tidewater_types::{Action, Class, Effect, Entry, Fate, GatewayId, Rejection};
 
-use self::cancels::cancelled;
-use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};
 use self::grants::Role;
-pub use self::intake::Applied;
-pub use self::lean::Lean;
+pub use self::intake::{Applied, Intake};
 use self::outcome::Verdict;
 pub use self::queues::SealQueues;
 use crate::Engine;
 use crate::block::name_of;
-use crate::books::{Guesses, Notes, order_id};
+use crate::books::{Guesses, Notes};
 use crate::incoming::Incoming;
 
 impl Engine {
+    /// Takes an entry through every step. It gets no notice if it is refused.
+    #[inline(always)]
+    fn run_in_full(&mut self, routed: &Routed, notes: &Notes, notify: &mut impl FnMut(GatewayId, Notice)) {
+        if let Some(fate) = self.fate_at_commit(routed, notes) {
+            notify(routed.gateway, Notice { sender: routed.entry.sender, key: routed.entry.key, fate });
+        }
+    }
+
+    #[inline(never)]
+    fn fate_at_commit(&mut self, routed: &Routed, notes: &Notes) -> Option<Fate> {
+        let mut fate = None;
+        self.commit(routed, routed.entry.action.fingerprint(), notes, |it| fate = Some(it));
+        fate
+    }
+
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
     fn commit(&mut self, routed: &Routed, content: Fingerprint, notes: &Notes, mut tell: impl FnMut(Fate)) {
@@ -51,26 +64,14 @@ impl Engine {
         if self.clock.is_spent(entry.key) {
             return tell(self.skip(routed));
         }
-        if let Err(refused) = self.desk().admit(routed) {
+        if let Err(refused) = self.admit(routed) {
             return self.refuse(routed, refused, content, &mut tell);
         }
-        let void = self.access.why_void(routed, self.clock.now(), || self.may_be_early(entry));
+        let void =
+            self.access.why_void(name_of(entry), routed.signatory.as_deref(), self.clock.now(), || {
+                self.may_be_early(entry)
+            });
         self.fire_overdue_before(entry);
-        // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
-        if let Action::Cancel { order } = entry.action
-            && void.is_none()
-            && let Some((found, order)) = self.books.locate(order_id(entry.sender, order), notes.named)
-            && entry.sender != SenderId::OPERATOR
-            && !self.books.stops().awaits(name_of(entry))
-            && let (account, outcome) =
-                (order.account, Outcome { height: self.block.height(), effect: cancelled(order) })
-            && self.keys.add(entry.sender, entry.key, content, self.clock.now(), outcome)
-        {
-            self.queues.claimants.note_claim(gateway, routed.attempt);
-            self.trading().unrest(found);
-            self.block.ran(entry, Some(account), outcome.effect);
-            return tell(Fate::Ran { content, outcome });
-        }
         let Some((ticket, is_cancelled)) =
             self.keys.claim(entry.sender, entry.key, content, self.clock.now(), self.block.height())
         else {
@@ -87,35 +88,38 @@ impl Engine {
         }
         if let Some(order) = Incoming::of(entry) {
             claim.guesses = Guesses::of(notes);
-            claim.priority = self.desk().priority(stamp, gateway);
+            claim.priority = self.priority(stamp, gateway);
             self.receive_order(&order, notes.named, &mut claim);
-            let (phase, account) = (Phase::of_order(order.terms), Some(order.terms.account));
+            let phase = Phase::of_order(order.terms);
             if phase == Phase::Makes && self.access.senders().check(entry.sender).is_ok() {
                 // Nothing trades before the seal, so the order can go on the book now.
-                match self.run_order(&order, claim, is_cancelled.then_some(ticket)) {
-                    Ok(effect) => return tell(self.conclude(entry, claim, account, effect)),
-                    Err(rejection) if may_be_mended(rejection) => {}
-                    Err(rejection) => {
-                        return tell(self.judge(entry, claim, (account, Err(rejection))));
-                    }
-                }
+                let result = self.run_order(&order, claim, is_cancelled.then_some(ticket));
+                return tell(self.end_make(routed, claim, result));
             }
             self.queue_order(routed, phase, claim);
         } else if let Some(phase) = Phase::of(&entry.action) {
             self.queues.push(phase, entry, claim);
         } else {
             if let Action::Quote(_) = entry.action {
-                claim.priority = self.desk().priority(stamp, gateway);
+                claim.priority = self.priority(stamp, gateway);
             }
             return tell(self.run(entry, claim));
         }
         tell(Fate::Committed { content });
     }
 
-    /// Passes over a copy that repeats a key or comes too late.
-    fn skip(&mut self, routed: &Routed) -> Fate {
-        let (name @ OrderRef { sender, key }, fate) =
-            (name_of(&routed.entry), self.desk().note_repeat(routed));
+    /// Passes over a copy that repeats a key or comes too late. If the key is queued, the copy's gateway will hear of it again.
+    fn skip(&mut self, routed @ &Routed { gateway, stamp, ref entry, .. }: &Routed) -> Fate {
+        let name @ OrderRef { sender, key } = name_of(entry);
+        let fate = self.fate(sender, key);
+        if let Fate::Committed { content } = fate {
+            self.queues.echoes.push((gateway, name));
+            let is_take = entry.action.order().is_some_and(|order| order.class() == Class::Take);
+            if is_take && content == entry.action.fingerprint() {
+                let priority = self.priority(stamp, gateway);
+                self.queues.retries.push((name, priority));
+            }
+        }
         self.queues.claimants.note_duplicate(routed, fate);
         if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
             self.block.duplicate(name);

@@ -11,12 +11,8 @@ use tidewater_types::seal::Seal;
 use tidewater_types::{Action, Entry, Fate, GatewayId, Height, UnixMillis};
 
 use crate::Engine;
-use crate::limits::sized;
 use crate::messages::{Claim, Phase};
 use crate::pipeline::pipeline;
-
-/// About a twentieth of a millisecond's work.
-const CHANGES_PER_COMMIT: usize = sized(256, 1);
 
 impl Engine {
     /// Moves the venue's clock on.
@@ -28,8 +24,7 @@ impl Engine {
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
         self.trading().clear_due(step_ms);
-        let followed = self.lean.take_changes_followed();
-        self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT.saturating_sub(2 * followed));
+        self.accounts.index_mut().catch_up(self.intake.begin_commit());
     }
 
     /// What the primary should do with the clock.

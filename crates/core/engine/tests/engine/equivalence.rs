@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
-use tidewater_engine::{Crew, Engine};
+use tidewater_engine::{Engine, Shortcuts};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, OrderRef, Record};
 use tidewater_types::*;
@@ -89,8 +89,7 @@ fn as_sent(mut record: Record) -> Record {
 impl Trial {
     /// The reference keeps no ledger. It is given only what the engine admitted, so a refusal must change nothing else.
     fn commit(&mut self, time: u64, batch: &[Routed]) {
-        // So that even a short run of entries goes the lean way.
-        self.engine.set_crew(Crew::default().with_grain(3));
+        self.twin.set_shortcuts(Shortcuts::NONE);
         let [(notices, refused), twins] = [&mut self.engine, &mut self.twin].map(|engine| {
             let mut notices = Vec::new();
             engine.advance(time);

@@ -1,5 +1,6 @@
 //! Orders that are good till a time, when more expire together than a block removes.
 
+use tidewater_engine::Shortcuts;
 use tidewater_engine::limits::EXPIRED_PER_BLOCK;
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::orders::{Expiring, Placement};
@@ -71,9 +72,9 @@ fn an_open_order_shows_its_expiry() {
 
 /// A bid meets expired asks that the seal had no time for, and a key that has run comes again as a cancel of one of them.
 #[test]
-fn the_lean_path_and_the_full_rules_agree_while_expired_orders_wait() {
+fn the_direct_path_and_the_full_rules_agree_while_expired_orders_wait() {
     for is_bid in [true, false] {
-        let [lean, full] = [1, 64].map(|grain| {
+        let [direct, full] = [Shortcuts::default(), Shortcuts::NONE].map(|shortcuts| {
             let mut venue = Venue::new();
             let [ann, bob] = [(); 2].map(|()| venue.open(10_000_000 * DOLLAR));
             venue.seal();
@@ -83,7 +84,7 @@ fn the_lean_path_and_the_full_rules_agree_while_expired_orders_wait() {
             let asks = Vec::from_iter((0..EXPIRED_PER_BLOCK + 9).map(|_| venue.send(ann.0, ask.clone())));
             venue.wait(10);
             venue.seal();
-            venue.engine.set_crew(tidewater_engine::Crew::default().with_grain(grain));
+            venue.engine.set_shortcuts(shortcuts);
             if is_bid {
                 venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 1, 10_010)));
             } else {
@@ -92,6 +93,6 @@ fn the_lean_path_and_the_full_rules_agree_while_expired_orders_wait() {
             }
             venue.seal()
         });
-        assert_eq!(lean, full);
+        assert_eq!(direct, full);
     }
 }

@@ -1,5 +1,5 @@
 //! Times one executor from batches to notices, with its archive, index and snapshots, but no sockets:
-//! `MIMALLOC_PURGE_DELAY=-1 THREADS=1,3 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
+//! `MIMALLOC_PURGE_DELAY=-1 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
 //!
 //! A workload with bursts is played in real time, and any other as fast as the executor takes it. It runs under the
 //! newest rules, or those that `RULES` names. `TRAFFIC=FOLDER` keeps each row's commits there for later runs.
@@ -40,26 +40,22 @@ fn main() {
     if chosen.is_empty() {
         chosen = rows::ROWS.map(|row| row.0.to_owned()).into();
     }
-    let threads = std::env::var("THREADS").unwrap_or_else(|_| "1,2,3".into());
     let rules =
         std::env::var("RULES").map_or(Rules::NEWEST, |it| Rules(it.parse().expect("RULES is a number")));
     let (kept, takes_turns) = (std::env::var_os("TRAFFIC"), std::env::var_os("TURNS").is_some());
     for word in chosen {
         let row = Row::load(&word, kept.as_deref().map(Path::new), rules);
-        for count in threads.split(',').map(|it| it.parse().expect("THREADS lists numbers")) {
-            let run = || {
-                let crew = replica::start_threads(count).expect("threads can be started");
-                let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-                let open = || Replica::open(folder.path(), &crew);
-                println!("{word}, under rules {rules}, on up to {count} threads");
-                let replica = measure(&row, open, Turns::new(takes_turns));
-                if !takes_turns {
-                    restart(replica, open, row.setup.iter().chain(&row.measured));
-                }
-            };
-            let engine = thread::Builder::new().name(format!("engine-{count}"));
-            thread::scope(|scope| drop(engine.spawn_scoped(scope, run).expect("a thread can be started")));
-        }
+        let run = || {
+            let folder = tempfile::tempdir().expect("there is a folder for temporary files");
+            let open = || Replica::open(folder.path());
+            println!("{word}, under rules {rules}");
+            let replica = measure(&row, open, Turns::new(takes_turns));
+            if !takes_turns {
+                restart(replica, open, row.setup.iter().chain(&row.measured));
+            }
+        };
+        let engine = thread::Builder::new().name("engine".into());
+        thread::scope(|scope| drop(engine.spawn_scoped(scope, run).expect("a thread can be started")));
     }
 }
 
@@ -107,13 +103,6 @@ impl Part {
     }
 }
 
-/// All that the helpers' threads have used.
-fn helpers_cpu() -> Duration {
-    let tasks = procfs::process::Process::myself().and_then(|it| it.tasks()).expect("/proc can be read");
-    let helpers = tasks.flatten().filter(|task| task.stat().is_ok_and(|it| it.comm.starts_with("helper")));
-    helpers.flat_map(|task| task.schedstat()).map(|it| Duration::from_nanos(it.sum_exec_runtime)).sum()
-}
-
 fn measure(Row { is_paced, setup, measured }: &Row, open: impl Fn() -> Replica, turns: Turns) -> Replica {
     drop(black_box((0..TOUCHED_MB).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
     let (mut replica, is_paced) = (open(), *is_paced);
@@ -121,15 +110,14 @@ fn measure(Row { is_paced, setup, measured }: &Row, open: impl Fn() -> Replica, 
     assert_eq!(replica.rejections, 0, "the set-up failed");
     replica.outcomes = 0;
 
-    let (began_cpu, helped) = (cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID), helpers_cpu());
+    let began_cpu = cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID);
     let ([burst, rest], took) = play(&mut replica, measured, is_paced, turns);
     let all_cpu = cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - began_cpu;
     let entries = burst.entries + rest.entries;
     burst.print("its thread, in bursts", is_paced);
     rest.print("its thread", is_paced);
     println!(
-        "  helpers: {} ns each; all threads, with the disk's: {}; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; last block {}",
-        (helpers_cpu() - helped).as_nanos() / entries as u128,
+        "  all threads, with the disk's: {}; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; last block {}",
         all_cpu.as_nanos() / entries as u128,
         entries as f64 / took.as_secs_f64(),
         100.0 * replica.outcomes as f64 / entries as f64,

@@ -5,10 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_engine::Crew;
 use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::RealDisk;
-pub use tidewater_threads::start as start_threads;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{Message, ToExecutor, ToGateway};
 use tidewater_types::venue::Layout;
@@ -30,7 +28,7 @@ pub struct Replica {
 
 impl Replica {
     /// As on a venue with seven gateways, it serves one, and stands by for another.
-    pub fn open(folder: &Path, crew: &Crew) -> Self {
+    pub fn open(folder: &Path) -> Self {
         let layout =
             Layout { shards: SHARDS, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: BEAT_US };
         let disk = Box::new(RealDisk::open(folder, Arc::new(|| {})).expect("the folder can be written"));
@@ -38,7 +36,7 @@ impl Replica {
             Executor::open(Role::Replica(ME), layout, &genesis(), Retention::default(), disk)
                 .expect("the folder is this venue's");
         let index = tidewater_index::OnDisk::new(folder.join("index"));
-        let machine = (executor.with_crew(crew.clone()), archivist.with_index(Box::new(index), 0)).into();
+        let machine = (executor, archivist.with_index(Box::new(index), 0)).into();
         let (began, out) = (Instant::now(), Outbox::default());
         let mut replica = Self { machine, outcomes: 0, rejections: 0, began, out, wire: Vec::new() };
         replica.receive(NodeId::Gateway(GatewayId(0)), ToExecutor::Attach(true));

@@ -34,8 +34,6 @@ use crate::feed::Feed;
 /// The distance between them keeps a busy executor from flapping.
 const NEAR_ANCHORS: u64 = 50;
 const FAR_ANCHORS: u64 = 1_500;
-/// As many gather behind an ordinary seal.
-const BACKLOG_ANCHORS: u64 = 2;
 /// How often a blocked executor looks at its requests.
 const RETRY_US: Micros = 2_000;
 /// Batches of this size take about a tenth of a millisecond to run.
@@ -402,10 +400,6 @@ impl Feed for ReplicaFeed {
 
     fn is_caught_up(&self) -> bool {
         self.caught_up
-    }
-
-    fn has_backlog(&self) -> bool {
-        self.lag() > BACKLOG_ANCHORS
     }
 
     fn describe(&self, status: &mut Status) {

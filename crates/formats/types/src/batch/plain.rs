@@ -5,6 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Routed;
 use crate::action::{Fingerprint, SelfTrade};
 use crate::attempt::Attempt;
+use crate::block::OrderRef;
 use crate::stamp::Stamp;
 use crate::{
     AccountId, Action, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size, TimeInForce,
@@ -80,6 +81,30 @@ impl Plain {
         self.last = *bytes.last_chunk()?;
         (self.kind, *body) = (kind, rest);
         Some(())
+    }
+
+    /// The plain entry that would touch the same key and orders as this one, for finding out what to load. One that is neither an
+    /// order nor a cancel becomes a take with empty terms.
+    pub fn outline(Entry { sender, key, action }: &Entry) -> Self {
+        let mut plain = Self::default();
+        plain.first[4..8].copy_from_slice(&sender.0.to_le_bytes());
+        plain.first[8..HEAD_BYTES].copy_from_slice(&key.0);
+        if let Some(order) = action.order() {
+            plain.last[CANCEL_BYTES..].copy_from_slice(&crate::quick::encode_order(order));
+        }
+        if let Action::Cancel { order } = action {
+            plain.last[1 + ORDER_BYTES..].copy_from_slice(&order.0);
+            plain.kind = PlainKind::Cancel;
+        } else if let Some(old) = action.predecessor() {
+            plain.last[1..CANCEL_BYTES].copy_from_slice(&old.key().0);
+            plain.kind = PlainKind::Replace;
+        }
+        plain
+    }
+
+    #[inline(always)]
+    pub fn name(&self) -> OrderRef {
+        OrderRef { sender: self.sender(), key: self.key() }
     }
 
     #[inline(always)]

@@ -13,7 +13,7 @@ use tidewater_types::{SenderId, orders};
 use super::passing::Passed;
 use crate::books::order::Resting;
 use crate::books::stakes::StakeId;
-use crate::books::ticks::Cut;
+use crate::books::ticks::{Cut, Priority};
 use crate::limits::CLEARING_MS;
 use crate::scope::Scope;
 use crate::store::{FrozenSection, Reader, Section, Slot, Sum};
@@ -76,6 +76,12 @@ impl Sweeps {
         self.dead
     }
 
+    /// Whether this priority was given before the newest of them began.
+    #[inline(always)]
+    pub fn may_kill(&self, priority: Priority) -> bool {
+        self.all.back().is_some_and(|newest| newest.cut.is_after(priority))
+    }
+
     /// The number of the first sweep that would have found an order with this priority resting.
     #[inline(always)]
     pub fn killer(&self, order: &Resting) -> Option<u64> {
@@ -85,7 +91,7 @@ impl Sweeps {
     /// Likewise, of those that would not have spared it.
     #[inline(never)]
     pub fn killer_of(&self, order: &Resting, is_exit: bool) -> Option<u64> {
-        self.all.back().filter(|newest| newest.cut.is_after(order.priority))?;
+        self.may_kill(order.priority).then_some(())?;
         let first = |scope| {
             let (numbers, _) = self.by_scope.get(&scope)?;
             let before = numbers.partition_point(|&number| !self.get(number).cut.is_after(order.priority));

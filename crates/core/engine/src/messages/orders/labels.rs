@@ -26,7 +26,7 @@ impl Engine {
         if self.barrier(labelled) == Some(Barrier::CancelByLabel) {
             claim.veto = claim.veto.or(Some(Rejection::CancelledFirst));
             // While it is queued, an order that replaces it must find it gone.
-            _ = self.desk().cancel_early(sender, key);
+            _ = self.cancel_early(sender, key);
         } else if self.repeats_label(&order, label) {
             claim.veto = claim.veto.or(Some(Rejection::AlreadyExists));
         } else if self.books.labels().count(sender, label) >= self.room_under(label, &order, claim) {

@@ -10,12 +10,13 @@ mod stops;
 
 use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
-use tidewater_types::{Effect, Order, Rejection, Size};
+use tidewater_types::stamp::Stamp;
+use tidewater_types::{Effect, Fate, GatewayId, Order, Rejection, Size};
 
-use super::claim::{Claim, Phase};
+use super::claim::{Claim, Phase, may_be_mended};
 use crate::Engine;
 use crate::block::name_of;
-use crate::books::Guesses;
+use crate::books::{Guesses, Priority};
 use crate::fences::{Barrier, Candidate};
 use crate::incoming::Incoming;
 use crate::keys::Ticket;
@@ -33,6 +34,28 @@ impl Engine {
         if let Some(label) = label {
             self.attach_label(*order, label, claim);
         }
+    }
+
+    /// That of an order which is committed now.
+    #[inline(always)]
+    pub(super) fn priority(&mut self, stamp: Stamp, gateway: GatewayId) -> Priority {
+        self.books.ticks().admit(stamp, gateway, self.clock.now())
+    }
+
+    /// A post-only order that has run at its commit gets its outcome, or else tries again at the seal.
+    #[inline(always)]
+    pub(super) fn end_make(
+        &mut self,
+        routed: &Routed,
+        claim: Claim,
+        result: Result<Effect, Rejection>,
+    ) -> Fate {
+        if result.is_err_and(may_be_mended) {
+            self.queue_order(routed, Phase::Makes, claim);
+            return Fate::Committed { content: claim.content };
+        }
+        let account = routed.entry.action.order().map(|order| order.account);
+        self.judge(&routed.entry, claim, (account, result))
     }
 
     /// Has the order wait for the seal.

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_engine::{Crew, Engine};
+use tidewater_engine::{Engine, Shortcuts};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Block;
 use tidewater_types::seal::{Rules, Seal};
@@ -15,8 +15,8 @@ use crate::venue::{bytes, genesis};
 pub struct Pair {
     pub live: Engine,
     pub released: released::Engine,
-    /// The shortest run of plain entries for which the live engine takes its short way, if not the usual.
-    grain: Option<usize>,
+    /// How many entries the live engine loads together, if not the usual.
+    piece: Option<usize>,
 }
 
 /// `None` if only later rules know it.
@@ -64,15 +64,15 @@ macro_rules! both {
 impl Pair {
     pub fn new(seed: u64) -> Self {
         let released = released::Engine::under(convert(&Rules::V5), &convert(&genesis()));
-        let grain = [None, Some(1), Some(3), Some(8)][(seed / 2 % 4) as usize];
-        let mut pair = Self { live: Engine::under(Rules::V5, &genesis()), released, grain };
-        pair.set_grain();
+        let piece = [None, Some(1), Some(3), Some(8)][(seed / 2 % 4) as usize];
+        let mut pair = Self { live: Engine::under(Rules::V5, &genesis()), released, piece };
+        pair.set_piece();
         both!(pair, it => [it.header()]);
         pair
     }
 
-    fn set_grain(&mut self) {
-        self.grain.inspect(|&grain| self.live.set_crew(Crew::default().with_grain(grain)));
+    fn set_piece(&mut self) {
+        self.piece.inspect(|&piece| self.live.set_shortcuts(Shortcuts::default().with_piece(piece)));
     }
 
     /// Returns the number of entries, and adds to that of the refusals.
@@ -140,7 +140,7 @@ impl Pair {
         assert_same(&"a snapshot's header", [live.header(), self.live.header()], [released.header(); 2]);
         if goes_on {
             (self.live, self.released) = (live, released);
-            self.set_grain();
+            self.set_piece();
         }
     }
 }

@@ -1,9 +1,4 @@
-//! The lean path, on one thread and on several, against the full rules.
-
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
+//! An engine that takes its shortcuts, against one that takes none.
 
 use rand::prelude::*;
 use tidewater_types::batch::Routed;
@@ -15,40 +10,7 @@ use super::rough::{Input, Rough};
 use super::{BLOCKS, assert_same, for_each_seed, play, records};
 use crate::generate::{Traffic, add_attempts};
 use crate::venue::{genesis, restored};
-use crate::{Crew, Engine, Helpers};
-
-/// So many threads are started for each job. With none, every table is as far behind as it can be.
-struct Threads(usize);
-
-struct Dismissal<'a>(&'a AtomicBool);
-
-impl Drop for Dismissal<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Relaxed);
-    }
-}
-
-impl Helpers for Threads {
-    fn count(&self) -> usize {
-        self.0.max(1)
-    }
-
-    fn beside(&self, help: &(dyn Fn(usize) + Sync), lead: &mut dyn FnMut()) {
-        let is_over = &AtomicBool::new(false);
-        thread::scope(|scope| {
-            let _dismissal = Dismissal(is_over);
-            for number in 0..self.0 {
-                scope.spawn(move || {
-                    while !is_over.load(Relaxed) {
-                        help(number);
-                        thread::yield_now();
-                    }
-                });
-            }
-            lead();
-        });
-    }
-}
+use crate::{Engine, Shortcuts};
 
 /// A long run of plain entries, made from recent orders. They name one another, cross, repeat, reuse keys and overtake.
 fn flurry(traffic: &mut Traffic) -> Vec<Routed> {
@@ -81,70 +43,61 @@ fn flurry(traffic: &mut Traffic) -> Vec<Routed> {
     batch
 }
 
-/// One twin decodes every entry, loads nothing ahead and never takes the short way. Returns how many the other did.
-/// That one is restored now and then, which empties its caches. Some begin under rules 5.
-fn compare(seed: u64, crew: impl Fn() -> Crew, blocks: usize) -> u64 {
+/// One twin takes no shortcut. Returns how many entries the other ran on the direct path. That one is restored now and then,
+/// which empties its caches. Some begin under rules 5.
+fn compare(seed: u64, shortcuts: Shortcuts) -> u64 {
     let mut rough = Rough::new(seed);
     let rules = if seed % 7 == 6 { Rules::V5 } else { Rules::NEWEST };
-    let [mut lean, mut full] = [(); 2].map(|()| Engine::under(rules, &genesis()));
+    let [mut quick, mut full] = [(); 2].map(|()| Engine::under(rules, &genesis()));
     let (mut taken, mut is_restored) = (0, false);
-    lean.set_crew(crew());
-    for block in 0..blocks {
-        rough.traffic.rules = lean.rules();
+    quick.set_shortcuts(shortcuts);
+    full.set_shortcuts(Shortcuts::NONE);
+    for block in 0..BLOCKS {
+        rough.traffic.rules = quick.rules();
         let Input { mut commits, epoch, seal } = rough.block();
         commits.extend((block > 0).then(|| (rough.traffic.now, flurry(&mut rough.traffic))));
         for (time, batch) in commits {
             // A batch keeps waits only roughly.
             let batch: Vec<Routed> = borsh::from_slice(&borsh::to_vec(&batch).unwrap()).unwrap();
-            let mut told = Vec::new();
-            lean.advance(time);
-            lean.apply(&batch, &mut |gateway, notice| told.push((gateway, notice.key, notice.fate)));
-            full.advance(time);
-            let run =
-                |it: &Routed| Some((it.gateway, it.entry.key, full.run_in_full(it, &Default::default())?));
-            assert_same(told, batch.iter().filter_map(run));
-            assert_same(lean.take_refusals(), full.take_refusals());
-            assert_same(lean.take_duplicates(), full.take_duplicates());
+            let [told, all] = [&mut quick, &mut full].map(|engine| {
+                let mut told = Vec::new();
+                engine.advance(time);
+                engine.apply(&batch, &mut |gateway, notice| told.push((gateway, notice)));
+                told
+            });
+            assert_same(told, all);
+            assert_same(quick.take_refusals(), full.take_refusals());
+            assert_same(quick.take_duplicates(), full.take_duplicates());
         }
         let end = Input { commits: Vec::new(), epoch, seal };
-        let [block, fulls] = [&mut lean, &mut full].map(|engine| play(engine, &end));
+        let [block, fulls] = [&mut quick, &mut full].map(|engine| play(engine, &end));
         assert_same(records(&block), records(&fulls));
         assert_eq!(block.header, fulls.header);
         // Which copies wait for a second notice is no part of the state.
-        let [known, all] = [&mut lean, &mut full].map(|engine| Vec::from_iter(engine.take_duplicates()));
+        let [known, all] = [&mut quick, &mut full].map(|engine| Vec::from_iter(engine.take_duplicates()));
         assert!(
             known == all || is_restored && known.iter().all(|it| all.contains(it)),
             "{known:?} of {all:?}"
         );
         if rough.traffic.one_in(30) {
             is_restored = true;
-            taken += lean.lean_total();
-            lean = restored(&lean.snapshot());
-            lean.set_crew(crew());
+            taken += quick.direct_total();
+            quick = restored(&quick.snapshot());
+            quick.set_shortcuts(shortcuts);
         }
-        if lean.rules() == Rules::V5 && rough.traffic.one_in(60) {
-            [&mut lean, &mut full].into_iter().for_each(|engine| engine.adopt(Rules::NEWEST));
+        if quick.rules() == Rules::V5 && rough.traffic.one_in(60) {
+            [&mut quick, &mut full].into_iter().for_each(|engine| engine.adopt(Rules::NEWEST));
         }
     }
-    taken + lean.lean_total()
+    taken + quick.direct_total()
 }
 
 #[test]
-fn the_lean_path_makes_the_same_blocks_and_notices_as_the_full_rules() {
+fn shortcuts_change_no_block_and_no_notice() {
     let taken = std::cell::Cell::new(0);
     for_each_seed(300, |seed| {
-        let crew = || if seed % 2 == 0 { Crew::default() } else { Crew::of(Arc::new(Threads(0))) };
-        taken.set(
-            taken.get() + compare(seed, || crew().with_grain([1, 2, 3, 4, 8][seed as usize % 5]), BLOCKS),
-        );
+        let shortcuts = Shortcuts::default().with_piece([1, 2, 3, 8, 128][seed as usize % 5]);
+        taken.set(taken.get() + compare(seed, shortcuts));
     });
-    assert!(taken.get() > 100_000, "only {} entries went the lean way", taken.get());
-}
-
-#[test]
-fn so_it_does_on_several_threads() {
-    for_each_seed(4, |seed| {
-        let crew = || Crew::of(Arc::new(Threads(1 + seed as usize % Crew::MOST_HELPERS)));
-        assert!(compare(seed, || crew().with_grain(2), BLOCKS / 4) > 0);
-    });
+    assert!(taken.get() > 100_000, "only {} entries took the direct path", taken.get());
 }

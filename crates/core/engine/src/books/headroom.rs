@@ -1,0 +1,51 @@
+//! The one quick test of an order: that it is far from every limit on its price, its size and its margin.
+//!
+//! It may say no where the exact checks in [`place`](super::place) would say yes, and never the other way round. It reads no
+//! position and no stake. An order under a grant with limits never asks it.
+
+use tidewater_types::{Order, Price, SenderId, TimeInForce};
+
+use super::{Books, Trading};
+use crate::limits::{MAX_OPEN_ORDERS, has_room_for_order};
+use crate::markets::reaches;
+
+impl Trading<'_> {
+    /// If so, those checks would neither reject the order nor change it. Its account and its market must exist.
+    #[inline(always)]
+    pub(super) fn has_headroom(&mut self, sender: SenderId, order: &Order) -> bool {
+        self.most_margin_needed(sender, order)
+            .is_some_and(|needed| self.accounts.can_spare(self.markets, order.account, needed))
+    }
+
+    /// `None` unless the order passes all other checks.
+    #[inline(always)]
+    fn most_margin_needed(&self, sender: SenderId, order: &Order) -> Option<i128> {
+        let &Order { account, market, side, price, size, reduce_only, time_in_force, .. } = order;
+        let (Books { stakes, orders, levels, .. }, terms) = (&*self.books, self.markets.terms(market));
+        let open = stakes.orders_on(account);
+        // No position is larger than its market's open interest.
+        let most_open = u64::from(open) * u64::from(levels.largest(market, side).0);
+        let most_lots = self.accounts.open_interest(market).saturating_add(most_open + u64::from(size.0));
+        let passes = self.books.shortcuts.are_on()
+            && !reduce_only
+            && time_in_force != TimeInForce::Market
+            && self.controls.check_open().is_ok()
+            && self.now < terms.trades_before
+            && price != Price(0)
+            && reaches(side, terms.band[side as usize], price)
+            && size >= terms.min_size
+            && open.max(stakes.orders_of(sender)) < MAX_OPEN_ORDERS
+            && has_room_for_order(open, orders.len(), self.accounts.len())
+            && most_lots <= terms.plain_lots as u64;
+        passes.then_some(())?;
+        // As if no lot of it closed the position.
+        let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(terms.mark.0))).max(0);
+        let margin = self.accounts.most_lot_margin(self.markets, account, market)?;
+        let each = ticks_lost.checked_mul(terms.tick_value)?.checked_add(margin)?;
+        let fee = match time_in_force {
+            TimeInForce::PostOnly => 0,
+            _ => self.markets[market].fee(price, size.0.into(), self.taker_fee_ppm(order).max(0)),
+        };
+        Some(i128::from(each.checked_mul(size.0.into())?) + fee)
+    }
+}

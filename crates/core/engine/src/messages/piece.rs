@@ -1,0 +1,216 @@
+//! A *piece* is a run of committed entries whose memory is loaded together, so that their cache misses overlap.
+//!
+//! Each pass over it loads what the next one reads, and is a short loop over the entries of one kind. The entries then run in
+//! order, which may move what was found. So a slot is only ever a guess, and nothing here changes any result.
+
+use std::hint::select_unpredictable;
+
+use borsh::BorshDeserialize;
+use tidewater_types::batch::{Plain, PlainKind, Routed};
+use tidewater_types::block::OrderRef;
+use tidewater_types::seal::Rules;
+use tidewater_types::{Class, TimeInForce};
+
+use super::cost::prefetch_share;
+use super::intake::Applied;
+use crate::Engine;
+use crate::books::{Notes, Placing, order_id};
+use crate::keys::Probe;
+use crate::shortcuts::MOST_IN_PIECE;
+use crate::store::{hash_of, prefetch};
+
+const BYTES_AHEAD: usize = 2048;
+/// A key that is older than this at its commit is likely to be a retry, and so to have a row.
+const FRESH_MS: u64 = 100;
+
+/// A place among the entries of some batches' bodies.
+pub struct Reader<'a> {
+    body: &'a [u8],
+    later: &'a [&'a [u8]],
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(bodies: &'a [&'a [u8]]) -> Self {
+        bodies.first().copied().inspect(|body| prefetch_start(body));
+        Self { body: &[], later: bodies }
+    }
+
+    /// False if there is none.
+    fn next_body(&mut self) -> bool {
+        let Some(next) = self.later.split_off_first() else { return false };
+        self.body = next;
+        self.later.first().inspect(|body| prefetch_start(body));
+        true
+    }
+}
+
+fn prefetch_start(body: &[u8]) {
+    body[..body.len().min(BYTES_AHEAD)].chunks(64).for_each(|line| prefetch(line.as_ptr()));
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Item {
+    /// The entry, or if it [`is_decoded`](Self::is_decoded) its [outline](Plain::outline).
+    pub plain: Plain,
+    /// It is the next of the piece's `decoded`.
+    pub is_decoded: bool,
+    pub notes: Notes,
+}
+
+impl Item {
+    #[inline(always)]
+    pub fn is_post_only(&self) -> bool {
+        (self.plain.kind != PlainKind::Cancel) & (self.plain.order().time_in_force == TimeInForce::PostOnly)
+    }
+
+    /// The order that it cancels or replaces.
+    #[inline(always)]
+    pub fn named(&self) -> OrderRef {
+        OrderRef { sender: self.plain.sender(), key: self.plain.named() }
+    }
+
+    #[inline(always)]
+    fn probe(&self) -> Probe {
+        Probe::new(self.plain.key(), self.notes.hash)
+    }
+
+    #[inline(always)]
+    fn load_named(&mut self, engine: &Engine, stage: usize) -> bool {
+        engine.loader().prefetch_cancel(&engine.keys, &self.named(), stage, &mut self.notes.named)
+    }
+
+    #[inline(always)]
+    fn load_order(&mut self, engine: &Engine, stage: usize, ahead: usize) {
+        let order = Placing::new(self.plain.sender(), &self.plain.order(), self.notes.hash, ahead);
+        engine.loader().prefetch_order(&order, stage, &mut self.notes);
+    }
+}
+
+pub struct Piece {
+    items: [Item; MOST_IN_PIECE],
+    len: usize,
+    /// The entries that are not plain.
+    pub decoded: Vec<Routed>,
+}
+
+impl Default for Piece {
+    fn default() -> Self {
+        Self { items: [Item::default(); _], len: 0, decoded: Vec::new() }
+    }
+}
+
+/// The places of some of a piece's items. Kinds come in no order that a processor could predict, so it is filled with no branch.
+struct Listed {
+    places: [u8; MOST_IN_PIECE],
+    len: usize,
+}
+
+impl Listed {
+    const EMPTY: Self = Self { places: [0; _], len: 0 };
+
+    #[inline(always)]
+    fn push_if(&mut self, is_in: bool, at: usize) {
+        const { assert!(MOST_IN_PIECE <= 1 << u8::BITS) };
+        self.places[self.len % MOST_IN_PIECE] = at as u8;
+        self.len = self.len.wrapping_add(is_in.into());
+    }
+
+    #[inline(always)]
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        self.places[..self.len].iter().map(|&at| usize::from(at) % MOST_IN_PIECE)
+    }
+
+    /// Those for which `load` says that it has more to do.
+    #[inline(always)]
+    fn filter(&self, mut load: impl FnMut(usize) -> bool) -> Self {
+        let mut rest = Self::EMPTY;
+        for at in self.iter() {
+            rest.push_if(load(at), at);
+        }
+        rest
+    }
+}
+
+impl Piece {
+    pub fn items(&self) -> &[Item] {
+        &self.items[..self.len]
+    }
+
+    /// Becomes the next entries, up to the `most`. Returns how many there were.
+    #[inline(never)]
+    pub fn read(&mut self, reader: &mut Reader, most: usize, rules: Rules, applied: &mut Applied) -> usize {
+        self.decoded.clear();
+        let mut len = 0;
+        while len < most && (!reader.body.is_empty() || reader.next_body()) {
+            let mut body = reader.body;
+            for item in &mut self.items[len..most] {
+                prefetch(body.as_ptr().wrapping_add(BYTES_AHEAD));
+                if !item.plain.read(&mut body) {
+                    break;
+                }
+                (item.is_decoded, len) = (false, len + 1);
+            }
+            reader.body = body;
+            if len == most || body.is_empty() {
+                continue;
+            }
+            // Every node holds the same bytes, so all stop at the same entry of a malformed body.
+            let routed = Routed::deserialize(&mut reader.body).ok();
+            let Some(routed) = routed.filter(|it| it.entry.action.is_known_under(rules)) else {
+                (reader.body, applied.malformed) = (&[], applied.malformed + 1);
+                continue;
+            };
+            applied.list_price += u64::from(routed.entry.action.cost());
+            (self.items[len].plain, self.items[len].is_decoded) = (Plain::outline(&routed.entry), true);
+            self.decoded.push(routed);
+            len += 1;
+        }
+        applied.entries += len;
+        applied.list_price += (len - self.decoded.len()) as u64;
+        self.len = len;
+        len
+    }
+
+    /// Starts loading all that the entries will touch, and notes where that most likely is.
+    #[inline(never)]
+    pub fn load(&mut self, engine: &Engine) {
+        let (items, len, keys) = (&mut self.items, self.len, &engine.keys);
+        let (mut naming, mut placing) = (Listed::EMPTY, Listed::EMPTY);
+        for (at, item) in items[..len].iter_mut().enumerate() {
+            item.notes = Notes::default();
+            item.notes.hash = hash_of(order_id(item.plain.sender(), item.plain.key()));
+            naming.push_if(item.plain.kind != PlainKind::Place, at);
+            placing.push_if(item.is_post_only(), at);
+        }
+
+        naming.iter().for_each(|at| _ = items[at].load_named(engine, 0));
+        placing.iter().for_each(|at| items[at].load_order(engine, 0, 0));
+        keys.prefetch_each(items[..len].iter().map(Item::probe));
+        load_shares(engine, &items[..len], 0);
+
+        naming.iter().for_each(|at| _ = items[at].load_named(engine, 1));
+        placing.iter().for_each(|at| items[at].load_order(engine, 1, 0));
+        load_shares(engine, &items[..len], 1);
+
+        let naming = naming.filter(|at| items[at].load_named(engine, 2));
+        placing.iter().for_each(|at| items[at].load_order(engine, 2, 0));
+        let stale =
+            items[..len].iter().map(Item::probe).filter(|it| it.created + FRESH_MS < engine.clock.now());
+        stale.for_each(|probe| keys.prefetch_row(probe));
+        load_shares(engine, &items[..len], 2);
+
+        naming.iter().for_each(|at| _ = items[at].load_named(engine, 3));
+        placing.iter().enumerate().for_each(|(ahead, at)| items[at].load_order(engine, 3, ahead));
+    }
+}
+
+#[inline(always)]
+fn load_shares(engine: &Engine, items: &[Item], stage: usize) {
+    if engine.shares.ledger.is_awake() {
+        for item in items {
+            let of_order = select_unpredictable(item.is_post_only(), Class::Make, Class::Take);
+            let class = select_unpredictable(item.plain.kind == PlainKind::Cancel, Class::Cancel, of_order);
+            prefetch_share((&engine.shares, &engine.access), item.plain.sender(), class, stage);
+        }
+    }
+}
