@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_client::Failure;
+use tidewater_client::{Failure, Sender};
 use tidewater_json as json;
+use tidewater_types::block::OrderRef;
 use tidewater_types::{Action, Effect, Fate, Key, MarketId, Side, Size, TimeInForce};
 
 use crate::assert_says;
@@ -59,10 +60,7 @@ async fn another_client_is_told_of_the_whole_cancel_and_can_send_it_again() {
     assert_eq!(outcome.effect, Effect::Cancelled { market: Some(MarketId(0)), size: Size(1) });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_owners_chain_that_failed_to_replace_its_agents_order_is_cancelled_whole() {
-    let venue = Venue::start().await;
-    let (owner, agent) = (venue.login("alice", 0).await, venue.login("agent", 0).await);
+async fn agents_order(owner: &Sender, agent: &Sender) -> Key {
     let grant =
         Action::Grant { account: ALICE, agent: agent.id(), markets: vec![MarketId(0)], expires: None };
     owner.execute(grant).await.unwrap();
@@ -73,6 +71,14 @@ async fn an_owners_chain_that_failed_to_replace_its_agents_order_is_cancelled_wh
         matches!(order.await.unwrap().effect, Effect::Placed { .. })
     })
     .await;
+    old
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owners_chain_that_failed_to_replace_its_agents_order_is_cancelled_whole() {
+    let venue = Venue::start().await;
+    let (owner, agent) = (venue.login("alice", 0).await, venue.login("agent", 0).await);
+    let old = agents_order(&owner, &agent).await;
     let empty = tidewater_types::Order { size: Size(0), ..*bid().order().unwrap() };
     let link = owner.submit(Action::Replace { old, order: empty }).await;
     let order = link.key();
@@ -82,4 +88,20 @@ async fn an_owners_chain_that_failed_to_replace_its_agents_order_is_cancelled_wh
         Effect::Cancelled { .. }
     ));
     assert_eq!(owner.open_orders(ALICE).await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_client_is_never_told_that_an_agents_placed_link_did_not_run() {
+    let venue = Venue::start().await;
+    let (owner, agent) = (venue.login("alice", 0).await, venue.login("agent", 0).await);
+    let old = agents_order(&owner, &agent).await;
+    let link = agent.submit(replacing(old)).await;
+    let order = link.key();
+    assert!(matches!(link.await.unwrap().effect, Effect::Placed { .. }));
+    // What a client of both keys sends while that link is on its way.
+    let orders = [old, order].map(|key| OrderRef { sender: agent.id(), key }).to_vec();
+    let cancel = owner.submit(Action::CancelMany { orders }).await;
+    let (key, outcome) = (cancel.key(), cancel.await.unwrap());
+    let other = venue.login("alice", 3).await;
+    assert_eq!(other.resubmit(key, Action::Cancel { order }).await.await, Ok(outcome));
 }

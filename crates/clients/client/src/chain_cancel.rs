@@ -2,6 +2,9 @@
 //!
 //! That is atomic, so whoever looks the key up learns the fate of the whole chain. The caller still gets the kind of
 //! outcome that its own action has.
+//!
+//! Any client may send the key again, at any later time, and must not contradict the first. So that outcome follows only
+//! from what the venue had settled by the cancel's block, and is `Swept` where that is not known.
 
 use futures_util::future::join_all;
 use tidewater_types::block::OrderRef;
@@ -92,11 +95,12 @@ impl ChainCancel {
             _ => return Err(Failure::Unknown),
         };
         let again = self.run(self.send(0, None, false), None, false).await.map_err(|_| Failure::Unknown)?;
-        Ok(if matches!(again.effect, Effect::Swept { orders: 0 } | STOPPED_EARLY | GONE) {
-            first
-        } else {
-            again
-        })
+        match again.effect {
+            Effect::Swept { orders: 0 } | STOPPED_EARLY | GONE => Ok(first),
+            // That is the new key's own, and says nothing of the old one.
+            Effect::Rejected(_) => Err(Failure::Unknown),
+            _ => Ok(again),
+        }
     }
 
     /// An owner's chain may begin with an agent's order. Only a plain cancel finds one without its sender's number.
@@ -125,12 +129,19 @@ impl ChainCancel {
             None if sender != self.asked.sender => return None,
             None => match self.sender.fate(key).await.ok()? {
                 Fate::Ran { outcome, .. } => outcome,
-                Fate::Unseen | Fate::Committed { .. } | Fate::NeverRan => return Some(STOPPED_EARLY),
                 Fate::TooOld => return None,
+                // A look-up does not find an agent's order.
+                _ if link.is_none() && self.has_agents().await? => return None,
+                Fate::Unseen | Fate::Committed { .. } | Fate::NeverRan => return Some(STOPPED_EARLY),
             },
         };
         match ran.effect {
-            Effect::Rejected(why) if orders > 0 || why == Rejection::CancelledFirst => Some(STOPPED_EARLY),
+            // A link that comes after its cancel may be rejected for another reason first.
+            Effect::Rejected(why)
+                if orders > 0 || why == Rejection::CancelledFirst || ran.height >= outcome.height =>
+            {
+                Some(STOPPED_EARLY)
+            }
             _ if orders == 0 => (sender == self.asked.sender).then_some(GONE),
             Effect::Placed { market, resting, .. } => {
                 let mut size = resting;
@@ -142,6 +153,15 @@ impl ChainCancel {
             }
             _ => None,
         }
+    }
+
+    async fn has_agents(&self) -> Option<bool> {
+        for account in self.sender.accounts().await.ok()? {
+            if !self.sender.account(account.id).await.ok()?.grants.is_empty() {
+                return Some(true);
+            }
+        }
+        Some(false)
     }
 
     /// How many lots the order traded as it rested, before block `until`.

@@ -1,7 +1,10 @@
 """Cancels a chain with one `CancelMany`, under the caller's key.
 
 That is atomic, so whoever looks the key up learns the fate of the whole chain. The caller still gets the kind
-of outcome that its own action has."""
+of outcome that its own action has.
+
+Any client may send the key again, at any later time, and must not contradict the first. So that outcome
+follows only from what the venue had settled by the cancel's block, and is `Swept` where that is not known."""
 
 import asyncio
 import copy
@@ -102,7 +105,10 @@ class ChainCancel:
         if not isinstance(again := await self._run(self._send(0, None), None), Outcome):
             return FateUnknown(self._key)
         found_nothing = again.effect in (Swept(0), _stopped_early()) or _is_gone(again.effect)
-        return first.outcome if found_nothing else again
+        if found_nothing:
+            return first.outcome
+        # A rejection is the new key's own, and says nothing of the old one.
+        return FateUnknown(self._key) if isinstance(again.effect, Rejected) else again
 
     async def _end_agents_orders(self) -> bool:
         """An owner's chain may begin with an agent's order, which only a plain cancel finds by its key."""
@@ -125,10 +131,14 @@ class ChainCancel:
             return None
         elif isinstance(fate := await self._reader.fate(self._asked.order), Ran):
             ran = fate.outcome
+        elif isinstance(fate, TooOld) or (link is None and await self._has_agents()):
+            # A look-up does not find an agent's order.
+            return None
         else:
-            return None if isinstance(fate, TooOld) else _stopped_early()
+            return _stopped_early()
         match ran.effect:
-            case Rejected(reason) if swept.orders or reason == "cancelled_first":
+            # A link that comes after its cancel may be rejected for another reason first.
+            case Rejected(reason) if swept.orders or reason == "cancelled_first" or ran.height >= height:
                 return _stopped_early()
             case _ if not swept.orders:
                 return (
@@ -142,6 +152,12 @@ class ChainCancel:
                 filled = await self._filled(link, self._asked.order, ran.height, height)
                 return None if filled is None else Cancelled(market, resting - filled)
         return None
+
+    async def _has_agents(self) -> bool:
+        for account in await self._reader.accounts():
+            if (await self._reader.account(account.id)).grants:
+                return True
+        return False
 
     async def _filled(self, link: ChainLink, key: UUID, start: int, until: int) -> Decimal | None:
         """How much the order traded as it rested, before block `until`."""

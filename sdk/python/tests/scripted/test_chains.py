@@ -207,3 +207,39 @@ async def test_a_cancel_of_a_link_in_flight_says_how_much_of_it_was_left(tmp_pat
         answer = {"type": "fills", "fills": [fill(RESTING, "1"), fill(link.key, "2")], "next": 101}
         await peer.reply("answer", id=query["id"], answer=answer)
         assert (await cancel).effect == tw.outcomes.Cancelled("A", Decimal(3))
+
+
+GONE = ran("rejected", reason="order_gone", message="")
+
+
+async def resend(sender: tw.Sender, peer: Peer, key: UUID, repeat: Json) -> tw.Pending:
+    """Sends a cancel again whose key has run as one that swept nothing, and gives its repeat that verdict."""
+    peer.height = 101
+    cancel = await sender.submit(tw.Cancel(RESTING), key=key)
+    await peer.judge({"type": "key_reused"})
+    await peer.answer_look_up(ran("swept", orders=0) | {"type": "ran"})
+    await peer.judge(repeat)
+    return cancel
+
+
+@pytest.mark.parametrize(
+    ("height", "expected"),
+    [(100, tw.outcomes.Rejected), (101, tw.outcomes.Cancelled), (102, tw.outcomes.Cancelled)],
+)
+async def test_a_resent_cancel_calls_its_link_gone_only_if_that_was_rejected_in_an_earlier_block(
+    tmp_path: Path, height: int, expected: type
+) -> None:
+    """The first client may have answered before the link ran, and said that it was stopped."""
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        cancel = await resend(sender, peer, venue.client.fresh_key(), GONE)
+        await peer.answer_look_up(ran("rejected", height, reason="order_gone", message="") | {"type": "ran"})
+        assert type((await cancel).effect) is expected
+
+
+async def test_a_rejection_of_the_repeat_is_not_the_fate_of_a_resent_cancel(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        ambiguous = ran("rejected", reason="ambiguous", message="")
+        cancel = await resend(sender, peer, venue.client.fresh_key(), ambiguous)
+        assert isinstance(await cancel.fate(), tw.FateUnknown)

@@ -10,12 +10,12 @@ use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{
-    Action, Effect, Height, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size,
-    TimeInForce,
+    Action, Effect, Fate, Height, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side,
+    Size, TimeInForce,
 };
 
 use crate::gateway::{Peer, Venue};
-use crate::{DONE, RAN};
+use crate::{DONE, RAN, answer_look_up};
 
 fn bid() -> Order {
     Order {
@@ -252,4 +252,43 @@ async fn a_cancel_of_a_link_in_flight_says_how_much_of_it_was_left() {
         (from, cancel.await.unwrap().effect),
         (before, Effect::Cancelled { market: Some(market), size: Size(3) })
     );
+}
+
+/// Sends a cancel again whose key has run as one that swept nothing, and gives its repeat that verdict.
+async fn resend(sender: &Sender, peer: &mut Peer, order: Key, repeat: Verdict) -> Pending {
+    let cancel = sender.resubmit(sender.client().fresh_key(), Action::Cancel { order }).await;
+    peer.judge(Verdict::KeyReused).await;
+    let outcome = Outcome { effect: Effect::Swept { orders: 0 }, ..DONE };
+    answer_look_up(peer, Fate::Ran { content: naming(sender, &[RESTING, order]).fingerprint(), outcome })
+        .await;
+    peer.judge(repeat).await;
+    cancel
+}
+
+async fn login_at_the_cancels_block() -> (Sender, Peer) {
+    let (sender, peer) = Venue::of(1, 0).await.login().await;
+    peer.height.store(DONE.height.0, Relaxed);
+    (sender, peer)
+}
+
+const GONE: Outcome = Outcome { effect: Effect::Rejected(Rejection::OrderGone), ..DONE };
+
+/// The first client may have answered before the link ran, and said that it was stopped.
+#[tokio::test]
+async fn a_resent_cancel_calls_its_link_gone_only_if_that_was_rejected_in_an_earlier_block() {
+    for (height, expected) in [(100, GONE), (101, STOPPED_EARLY), (102, STOPPED_EARLY)] {
+        let (sender, mut peer) = login_at_the_cancels_block().await;
+        let cancel = resend(&sender, &mut peer, sender.client().fresh_key(), ran(GONE.effect)).await;
+        let outcome = Outcome { height: Height(height), ..GONE };
+        answer_look_up(&mut peer, Fate::Ran { content: replacing(RESTING).fingerprint(), outcome }).await;
+        assert_eq!(cancel.await, Ok(expected), "in block {height}");
+    }
+}
+
+#[tokio::test]
+async fn a_rejection_of_the_repeat_is_not_the_fate_of_a_resent_cancel() {
+    let (sender, mut peer) = login_at_the_cancels_block().await;
+    let ambiguous = ran(Effect::Rejected(Rejection::Ambiguous));
+    let cancel = resend(&sender, &mut peer, sender.client().fresh_key(), ambiguous).await;
+    assert_eq!(cancel.await, Err(Failure::Unknown));
 }
