@@ -3,6 +3,7 @@
 | what went wrong | entry |
 |---|---|
 | One client was told that a chain's cancel had succeeded, and another that it was rejected | [chains-cancel-had-two-fates](chains-cancel-had-two-fates.md) |
+| `keep_on_disconnect` took silence for a venue that is not finalized, and disarmed every client's switch | [silence-disarmed-all](silence-disarmed-all.md) |
 | `keep_on_disconnect` on a client that had armed nothing disarmed a dead client's switch | [unarmed-client-disarmed-all](unarmed-client-disarmed-all.md) |
 | The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](browser-example-placed-twice.md) |
 | The browser example said "Not placed" of an order that rested | [browser-example-said-not-placed](browser-example-said-not-placed.md) |

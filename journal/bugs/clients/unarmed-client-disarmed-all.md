@@ -2,7 +2,7 @@
 
 **Cause.** Such a client had not asked whether the venue has a switch for each client, so it sent the plain form, which disarms them all.
 
-**Fix.** It asks first. It still sends the plain form to a venue that is not finalized, or that does not answer the question in time.
+**Fix.** It asks first. It still sent the plain form to a venue that did not answer the question in time, which was [a second bug](silence-disarmed-all.md).
 
 **Test.** `a_client_that_armed_nothing_disarms_no_dead_ones_switch`, in both SDKs. Neither was run without the fix. The independent test that
 found it, with the Python SDK, fails without the fix and passes with it.

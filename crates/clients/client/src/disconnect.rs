@@ -6,6 +6,9 @@
 //! Each client has a switch of its own, so that a living one cannot keep a dead one's orders on the book. Until `finalize`
 //! there is only the sender's plain switch. A client that has armed that renews both until its own is confirmed, and then
 //! disarms the plain one.
+//!
+//! The only way to disarm it before `finalize` disarms every client's switch afterwards. So that form is sent only when the
+//! venue has just said that it is not finalized.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tidewater_types::orders::{AWAITS_FINALIZE, ClientSwitch, MAX_CLIENT_SWITCHES};
 use tidewater_types::{
     Action, Class, Effect, Entry, Key, Outcome, Refusal, Rejection, TimeInForce, UnixMillis,
@@ -24,6 +27,7 @@ use tokio::time;
 
 use crate::backoff::Backoff;
 use crate::fate::{Explained, Tracker, may_pass};
+use crate::finalized::ASK_EVERY;
 use crate::{Failure, Sender};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
@@ -31,6 +35,8 @@ const MOST_TIMEOUT: Duration = Duration::from_secs(86_400);
 const RENEWALS_PER_TIMEOUT: u32 = 4;
 /// The number of the plain switch.
 const PLAIN: u32 = 0;
+const NOT_SAID: &str =
+    "the venue did not say whether it keeps a switch for each client, so nothing was disarmed. Try again";
 
 /// Keys from before this time may be sent. With no switch, all may. An error is the last renewal's, which no retry cures.
 type Covers = Arc<watch::Sender<Result<UnixMillis, Refusal>>>;
@@ -132,33 +138,52 @@ impl Sender {
         refused.clone().expect_err("it waited for one")
     }
 
-    /// Undoes [`Self::cancel_on_disconnect`], by disarming this client's switch.
+    /// Undoes [`Self::cancel_on_disconnect`], by disarming this client's switch. Until `finalize` the clients of a key share one.
+    ///
+    /// Renewals end even if this fails, so a switch that is armed then fires.
     pub async fn keep_on_disconnect(&self) -> Result<Outcome, Failure> {
         let mut renewer = self.switch.renewer.lock().await;
         renewer.shutdown().await;
         _ = self.switch.covers.send_replace(Ok(UnixMillis::MAX));
         let Armed { plain, own } = &*self.switch.armed;
-        let has_armed = own.load(Relaxed) || plain.load(Relaxed);
-        if !has_armed {
-            self.ask_if_finalized().await;
-        }
-        // The plain form disarms every client's switch.
-        if !own.load(Relaxed) && (has_armed || !self.is_finalized()) {
-            return self.execute(Action::DeadMan { at: None }).await;
+        if let Some(key) = self.key_from_before_finalize().await.map_err(Failure::Refused)? {
+            let fate = self.submit_under(key, Action::DeadMan { at: None }).await.await;
+            return fate.inspect(|_| plain.store(false, Relaxed));
         }
         let disarm = |client| self.execute(ClientSwitch { client, at: None }.into());
+        let disarm_own = disarm(self.client().shared.number);
         if !plain.load(Relaxed) {
-            return disarm(self.client().shared.number).await;
+            return disarm_own.await;
         }
-        let (plain, own) = tokio::join!(disarm(PLAIN), disarm(self.client().shared.number));
+        let disarm_plain = disarm(PLAIN).inspect_ok(|_| plain.store(false, Relaxed));
+        if !own.load(Relaxed) {
+            return disarm_plain.await;
+        }
+        let (plain, own) = tokio::join!(disarm_plain, disarm_own);
         plain.and(own)
+    }
+
+    /// `None` if the venue is finalized. If `finalize` follows the answer, the key is older than every client's switch, and spares them.
+    async fn key_from_before_finalize(&self) -> Result<Option<Key>, Refusal> {
+        let asking = async {
+            let mut backoff = Backoff::new();
+            loop {
+                let key = self.client().fresh_key();
+                match self.ask_if_finalized(Duration::ZERO).await {
+                    Some(is_finalized) => return (!is_finalized).then_some(key),
+                    None => backoff.wait().await,
+                }
+            }
+        };
+        let answer = time::timeout(self.client().link.options.patience, asking).await;
+        answer.map_err(|_| Refusal::Invalid(NOT_SAID.into()))
     }
 
     /// Each renewal leaves on time, whatever became of the others: the venue keeps the one with the greatest key. One is
     /// dropped once the time that it would set has passed. If the last in flight comes to nothing, the next does not wait its turn.
     async fn renew(self, timeout: Duration, covers: Covers, armed: Arc<Armed>) {
         if !armed.plain.load(Relaxed) {
-            self.ask_if_finalized().await;
+            self.ask_if_finalized(ASK_EVERY).await;
         }
         let (mut in_flight, mut decided, mut backoff) = (FuturesUnordered::new(), 0, Backoff::new());
         let (mut due, mut has_own) = (time::Instant::now(), false);

@@ -6,22 +6,25 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewater_types::Entry;
 use tidewater_types::client::Verdict;
-use tidewater_types::orders::ClientSwitch;
+use tidewater_types::orders::{AWAITS_FINALIZE, ClientSwitch};
+use tidewater_types::{Entry, Refusal};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::watch::Copy;
 use crate::{Sender, session};
 
-const ASK_EVERY: Duration = Duration::from_secs(5);
+pub const ASK_EVERY: Duration = Duration::from_secs(5);
+/// Why a gateway of 0.5.0 closes the connection. Any other end of it is no answer.
+const UNKNOWN_ACTION: &str = "a frame is not a request";
 
 /// What the senders of a client share.
 #[derive(Default)]
 pub struct Finalized {
     is_known: AtomicBool,
-    asked: Mutex<Option<Instant>>,
+    /// When the last question was put, and its answer.
+    asked: Mutex<Option<(Instant, Option<bool>)>>,
 }
 
 impl Sender {
@@ -29,26 +32,29 @@ impl Sender {
         self.client().shared.finalized.is_known.load(Relaxed)
     }
 
-    /// Does nothing if the client has asked of late.
-    pub(crate) async fn ask_if_finalized(&self) {
-        let Finalized { is_known, asked } = &self.client().shared.finalized;
+    /// `None` if the venue does not say. A question that was put within `max_age` is not put again.
+    pub(crate) async fn ask_if_finalized(&self, max_age: Duration) -> Option<bool> {
+        let (Finalized { is_known, asked }, called) = (&self.client().shared.finalized, Instant::now());
         let mut asked = asked.lock().await;
-        if !self.is_finalized() && asked.is_none_or(|it| it.elapsed() >= ASK_EVERY) {
-            let verdict = timeout(self.client().link.options.silence, Box::pin(self.probe())).await;
-            is_known.store(matches!(verdict, Ok(Some(Verdict::Outcome { .. }))), Relaxed);
-            *asked = Some(Instant::now());
+        if !self.is_finalized() && asked.is_none_or(|(put, _)| put + max_age <= called) {
+            let put = Instant::now();
+            let answer =
+                timeout(self.client().link.options.silence, Box::pin(self.probe())).await.ok().flatten();
+            is_known.store(answer == Some(true), Relaxed);
+            *asked = Some((put, answer));
         }
+        asked.and_then(|(_, answer)| answer)
     }
 
     pub(crate) async fn await_finalize(&self) {
         while !self.is_finalized() {
             sleep(ASK_EVERY).await;
-            self.ask_if_finalized().await;
+            self.ask_if_finalized(ASK_EVERY).await;
         }
     }
 
     /// Disarms this client's switch, which has never been armed.
-    async fn probe(&self) -> Option<Verdict> {
+    async fn probe(&self) -> Option<bool> {
         let (client, link) = (self.client(), &self.client().link);
         let secret = link.keys.borrow().by_sender.get(&self.id())?.clone();
         let (connection, reader, writer) =
@@ -57,11 +63,15 @@ impl Sender {
             connection.login(&secret).await?.ok()?;
             let action = ClientSwitch { client: client.shared.number, at: None }.into();
             let entry = Entry { sender: self.id(), key: client.fresh_key(), action };
-            Some(Copy::send(connection.clone(), entry)?.verdict().await)
+            match Copy::send(connection.clone(), entry)?.verdict().await {
+                Verdict::Outcome { .. } => Some(true),
+                Verdict::Refused(Refusal::Invalid(why)) if why == AWAITS_FINALIZE => Some(false),
+                _ => None,
+            }
         };
         tokio::select! {
-            verdict = asking => verdict,
-            _ = connection.read(reader) => None,
+            answer = asking => answer,
+            Err(end) = connection.read(reader) => end.to_string().contains(UNKNOWN_ACTION).then_some(false),
             _ = connection.write(writer) => None,
         }
     }

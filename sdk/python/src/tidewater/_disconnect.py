@@ -5,7 +5,10 @@ time, and fires once. Hence an order that may rest is sent only under a key that
 
 Each client has a switch of its own, so that a living one cannot keep a dead one's orders on the book. Until
 `finalize` there is only the sender's plain switch. A client that has armed that renews both until its own is
-confirmed, and then disarms the plain one."""
+confirmed, and then disarms the plain one.
+
+The only way to disarm it before `finalize` disarms every client's switch afterwards. So that form is sent
+only when the venue has just said that it is not finalized."""
 
 import asyncio
 import contextlib
@@ -32,6 +35,14 @@ _TOO_MANY = Problem(
     "invalid", "64 other clients of this key have a dead-man switch. Disarm them, or wait until they fire"
 )
 
+_NOT_SAID = Problem(
+    "invalid",
+    "the venue did not say whether it keeps a switch for each client, so nothing was disarmed. Try again",
+)
+_NOT_FINALIZED = ("has been finalized", "unknown field `client`")
+"""How a gateway refuses a client's own switch: one of this release, and one of 0.5.0."""
+
+_Send: TypeAlias = Callable[[Action, UUID, Connection | None, float], Tracker]
 _Step: TypeAlias = Literal["arm plain", "arm own", "disarm plain"]
 """A message that a renewal is made of."""
 
@@ -49,9 +60,14 @@ def _rejection(fate: Outcome | Failure) -> str | None:
     return fate.effect.reason if isinstance(fate, Outcome) and isinstance(fate.effect, Rejected) else None
 
 
+def _is_not_finalized(fate: Outcome | Failure) -> bool:
+    is_invalid = isinstance(fate, Refused) and fate.problem.code == "invalid"
+    return is_invalid and any(words in str(fate) for words in _NOT_FINALIZED)
+
+
 def _lasting_refusal(fate: Outcome | Failure) -> Problem | None:
     """A gateway may hear of `finalize` a moment after another, so that refusal passes."""
-    if isinstance(fate, Refused) and not may_pass(fate) and "has been finalized" not in fate.problem.message:
+    if isinstance(fate, Refused) and not may_pass(fate) and not _is_not_finalized(fate):
         return fate.problem
     return _TOO_MANY if _rejection(fate) == "out_of_range" else None
 
@@ -76,21 +92,36 @@ class Armed:
             return DeadMan(None, _PLAIN)
         return DeadMan(at_ms, self.number) if step == "arm own" else DeadMan(at_ms)
 
-    def disarming(self) -> list[DeadMan]:
-        if not self.own:
-            return [DeadMan(None)]
-        return [DeadMan(None, number) for number in ([_PLAIN, self.number] if self.plain else [self.number])]
+    async def ask_if_finalized(self, link: Link, send: _Send) -> Outcome | Failure:
+        """No reply says which rules are in force. So this disarms the client's switch, which is not armed."""
+        wait_s = min(link.options.silence_s, link.options.patience_s)
+        fate = await asyncio.shield(
+            send(DeadMan(None, self.number), link.clock.fresh_key(), None, wait_s).fate
+        )
+        self.is_finalized |= isinstance(fate, Outcome)
+        return fate
+
+    async def disarming(self, link: Link, send: _Send) -> list[tuple[DeadMan, UUID]]:
+        """The messages that disarm these switches and no other, with their keys."""
+        loop, backoff = asyncio.get_running_loop(), Backoff()
+        give_up_s = loop.time() + link.options.patience_s
+        while not self.is_finalized:
+            # If `finalize` follows the answer, this key is older than every client's switch, and spares them.
+            key = link.clock.fresh_key()
+            if _is_not_finalized(fate := await self.ask_if_finalized(link, send)):
+                return [(DeadMan(None), key)]
+            if isinstance(fate, Failure):
+                if not may_pass(fate):
+                    raise fate
+                if loop.time() >= give_up_s:
+                    raise Refused(key, _NOT_SAID)
+                await asyncio.sleep(backoff.next_wait_s())
+        numbers = [_PLAIN] * self.plain + [self.number] * (self.own or not self.plain)
+        return [(DeadMan(None, number), link.clock.fresh_key()) for number in numbers]
 
 
 class Switch:
-    def __init__(
-        self,
-        link: Link,
-        sender: int,
-        armed: Armed,
-        timeout_s: float,
-        send: Callable[[Action, UUID, Connection | None, float], Tracker],
-    ) -> None:
+    def __init__(self, link: Link, sender: int, armed: Armed, timeout_s: float, send: _Send) -> None:
         self._link, self._clock, self._sender, self._send = link, link.clock, sender, send
         self._armed, self._has_own = armed, False
         self._covers_ms: float | Problem = 0
@@ -131,11 +162,8 @@ class Switch:
                     self._missed.set()
 
     async def _ask_if_finalized(self) -> bool:
-        """No reply says which rules are in force. So this disarms the client's switch, which is not armed."""
         if not self._armed.is_finalized:
-            probe, key = DeadMan(None, self._armed.number), self._clock.fresh_key()
-            fate = await asyncio.shield(self._send(probe, key, None, self._link.options.silence_s).fate)
-            self._armed.is_finalized = isinstance(fate, Outcome)
+            await self._armed.ask_if_finalized(self._link, self._send)
         return self._armed.is_finalized
 
     async def _renew(self, timeout_s: float) -> None:

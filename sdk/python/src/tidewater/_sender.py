@@ -12,7 +12,7 @@ from ._disconnect import Armed, Switch, may_rest
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, Amend, Cancel, CancelMany, DeadMan, Replace, traffic_class
+from .actions import Action, Amend, Cancel, CancelMany, Replace, traffic_class
 from .errors import Failure, FateUnknown, Refused, Unreachable
 from .outcomes import Outcome, Problem
 
@@ -53,6 +53,8 @@ class Sender(Reader):
         self._pauses: Pauses = {}
         self._switch: Switch | None = None
         self._armed = Armed()
+        self._switching = asyncio.Lock()
+        """A disarming that waits for the venue must not overtake a later arming."""
 
     async def execute(self, action: Action) -> Outcome:
         """Sends a message and waits for its outcome, or raises its `Failure`."""
@@ -166,23 +168,23 @@ class Sender(Reader):
         raises `Unreachable`, it is in force all the same."""
         if not 0.1 <= timeout_s <= 86_400:
             raise ValueError("the timeout must be from 0.1 s to a day")
-        self._set_switch(Switch(self._link, self.id, self._armed, timeout_s, self._send))
+        async with self._switching:
+            self._set_switch(Switch(self._link, self.id, self._armed, timeout_s, self._send))
         if (covered := await self._covered_key()) is _NOT_COVERED:
             raise Unreachable(_NOT_COVERED.message)
         if isinstance(covered, Problem):
             raise Refused(self._link.clock.fresh_key(), covered)
 
     async def keep_on_disconnect(self) -> Outcome:
-        """Undoes `cancel_on_disconnect`, by disarming this client's switch."""
-        self._set_switch(None)
-        if not (self._armed.own or self._armed.plain):
-            # The plain form disarms every client's switch, so it is only for a venue that has no other.
-            own, key = DeadMan(None, self._armed.number), self._link.clock.fresh_key()
-            fate = await asyncio.shield(self._send(own, key, None, self._link.options.silence_s).fate)
-            if isinstance(fate, Outcome):
-                return fate
-        sent = [await self.submit(action) for action in self._armed.disarming()]
-        return [await pending for pending in sent][-1]
+        """Undoes `cancel_on_disconnect`, by disarming this client's switch. Until `finalize` the clients of a
+        key share one. Renewals end even if this fails, so a switch that is armed then fires."""
+        async with self._switching:
+            self._set_switch(None)
+            messages = await self._armed.disarming(self._link, self._send)
+            sent = [Pending(key, self._send(action, key).fate) for action, key in messages]
+            outcomes = [await pending for pending in sent]
+            self._armed.plain = False
+            return outcomes[-1]
 
     def _set_switch(self, switch: Switch | None) -> None:
         if self._switch:

@@ -153,3 +153,39 @@ async def test_a_key_with_too_many_switches_is_told_so(tmp_path: Path) -> None:
         await peer.judge({"type": "outcome", "outcome": {"height": HEIGHT, "effect": effect}})
         with pytest.raises(tw.Refused, match="64 other clients"):
             await arming
+
+
+async def test_no_switch_is_disarmed_while_the_venue_does_not_say_which_it_keeps(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(200):
+        sender, peer = await venue.login(gateways=venue.options.gateways[:1], patience_s=1)
+        peer.is_finalized = True
+        keeping = asyncio.create_task(sender.keep_on_disconnect())
+        while not keeping.done():
+            if not peer.requests.empty():
+                number, _ = await next_switch(peer, {"type": "expired"})
+                assert number, "it is not the client's own switch"
+            await asyncio.sleep(0.01)
+        with pytest.raises(tw.Refused, match="did not say whether it keeps a switch for each client"):
+            await keeping
+
+
+async def test_a_client_that_has_missed_finalize_disarms_the_plain_switch_alone_and_once(
+    tmp_path: Path,
+) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        await asyncio.gather(sender.cancel_on_disconnect(3_600), peer.judge(DONE))
+        peer.is_finalized = True
+        keeping = asyncio.create_task(sender.keep_on_disconnect())
+        number, _ = await next_switch(peer)
+        assert number and await next_switch(peer) == (0, False)
+        await keeping
+        _, again = await asyncio.gather(sender.keep_on_disconnect(), next_switch(peer))
+        assert again == (number, False)
+
+
+async def test_any_client_disarms_the_one_switch_of_a_venue_that_is_not_finalized(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, peer = await venue.login_alone()
+        _, sent = await asyncio.gather(sender.keep_on_disconnect(), next_switch(peer))
+        assert sent == (None, False)

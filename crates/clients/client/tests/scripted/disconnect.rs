@@ -43,7 +43,8 @@ async fn an_order_that_the_switch_would_miss_waits_and_a_cancel_does_not() {
 
 #[tokio::test]
 async fn the_switch_is_renewed_until_it_is_disarmed() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
     assert!(matches!(sender.cancel_on_disconnect(Duration::ZERO).await, Err(Refusal::Invalid(_))));
     assert!(
         futures_util::poll!(Box::pin(sender.cancel_on_disconnect(Duration::from_millis(100)))).is_pending()
@@ -193,4 +194,46 @@ async fn a_key_with_too_many_switches_is_told_so() {
     let full = peer.judge(client::Verdict::Outcome { outcome, duplicate: false });
     let (armed, ..) = tokio::join!(sender.cancel_on_disconnect(HOUR), answer_probe(&mut venue), full);
     assert!(armed.unwrap_err().to_string().contains("64 other clients"));
+}
+
+#[tokio::test]
+async fn no_switch_is_disarmed_while_the_venue_does_not_say_which_it_keeps() {
+    let mut venue = Venue::of(1, 0).await;
+    venue.is_finalized.store(true, Relaxed);
+    venue.options.patience = Duration::from_secs(1);
+    let (sender, mut peer) = venue.login().await;
+    let hang_up_on_every_question = async {
+        loop {
+            venue.accept().await.copy().await;
+        }
+    };
+    tokio::select! {
+        kept = sender.keep_on_disconnect() => {
+            assert!(kept.unwrap_err().to_string().contains("did not say whether it keeps a switch for each client"));
+        }
+        (_, sent) = peer.copy() => panic!("{sent:?}"),
+        () = hang_up_on_every_question => {}
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_has_missed_finalize_disarms_the_plain_switch_alone_and_once() {
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
+    arm(&sender, &mut peer).await;
+    venue.accept().await.left().await;
+    venue.is_finalized.store(true, Relaxed);
+    let first = async { assert_eq!(next_switch(&mut peer, RAN).await, (Some(0), false)) };
+    let (kept, number, ()) = tokio::join!(sender.keep_on_disconnect(), answer_probe(&mut venue), first);
+    assert_eq!(kept, Ok(DONE));
+    let again = tokio::join!(sender.keep_on_disconnect(), next_switch(&mut peer, RAN));
+    assert_eq!(again, (Ok(DONE), (Some(number), false)));
+}
+
+#[tokio::test]
+async fn any_client_disarms_the_one_switch_of_a_venue_that_is_not_finalized() {
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
+    let kept = tokio::join!(sender.keep_on_disconnect(), next_switch(&mut peer, RAN));
+    assert_eq!(kept, (Ok(DONE), (None, false)));
 }
