@@ -2,7 +2,8 @@
 //! `MIMALLOC_PURGE_DELAY=-1 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
 //!
 //! A workload with bursts is played in real time, and any other as fast as the executor takes it. It runs under the
-//! newest rules, or those that `RULES` names. `TRAFFIC=FOLDER` keeps each row's commits there for later runs.
+//! newest rules, or those that `RULES` names. `TRAFFIC=FOLDER` keeps each row's commits there for later runs. `SLOW_MS=10`
+//! lists the commits that took more CPU than that, with their times as `perf record -k monotonic` and `perf report --time` have them.
 //!
 //! `scripts/time-executor.py` also builds this file, `kept` and `turns` into the last release, beside that release's own
 //! versions of the other modules. So these three use only what both have. It sets `TURNS`.
@@ -159,6 +160,8 @@ fn play(
     mut turns: Turns,
 ) -> ([Part; 2], Duration) {
     let (mut parts, mut began) = (<[Part; 2]>::default(), Instant::now());
+    let slow = std::env::var("SLOW_MS")
+        .map_or(Duration::MAX, |it| Duration::from_millis(it.parse().expect("SLOW_MS is a number")));
     for (commit, beat) in commits.iter().zip(0..) {
         began += turns.before(commit.entries);
         let due = began + Duration::from_micros(beat * BEAT_US);
@@ -174,6 +177,13 @@ fn play(
         let wall = start.elapsed();
         let (part, took) =
             (&mut parts[usize::from(!is_burst)], cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_cpu);
+        if took > slow {
+            let (end_s, entries) = (cpu(ClockId::CLOCK_MONOTONIC).as_secs_f64(), commit.entries);
+            println!(
+                "  commit {beat}, of {entries} entries, took {took:.1?}: {:.6},{end_s:.6}",
+                end_s - wall.as_secs_f64()
+            );
+        }
         part.entries += commit.entries;
         part.cpu += took;
         part.wall += wall;
