@@ -1,4 +1,4 @@
-//! Protocol bugs that a test can switch on, to show that the simulator catches each of them.
+//! Bugs that a test can switch on, to show that the simulator or one of the engine's searches catches each of them.
 //!
 //! The switches exist only in builds with debug assertions. In any other, [`Bug::is_planted`] is a constant.
 
@@ -92,6 +92,52 @@ impl Bug {
     #[inline]
     pub fn is_planted(self) -> bool {
         cfg!(debug_assertions) && PLANTED.get() == Some(self)
+    }
+}
+
+/// A mistake in the rules of trading, which the simulator does not look for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    /// An amendment of a stop leaves out what that has filled.
+    AmendmentForgetsFills,
+    /// An owner's cancel of many orders does not stop its agents' that are on their way.
+    CancelMissesAgentsOrders,
+    /// An owner's cancel of an agent's order that has gone says that it never ran.
+    CancelForgetsWhatRan,
+    /// It stops every agent's order of that key, and not only the one that it names.
+    CancelBarsEveryAgent,
+    /// A stop that has fired in part is never tried again.
+    FiredStopSleeps,
+    /// A stop whose price was held back ends with that firing.
+    HeldBackStopEnds,
+    /// A stop that is rejected still ends the order that it names.
+    RejectedStopReplaces,
+    /// A stop's resting pair outlives its replacement.
+    ReplacedStopLeavesPair,
+    /// A dead-man switch ends reduce-only stops.
+    SwitchEndsExits,
+    /// Liquidation does not wait to see whether a near price was a slip.
+    SlipLiquidates,
+    /// A position in a delisted market still needs maintenance margin.
+    DelistedNeedsMargin,
+    /// A position in a stale market holds nothing back.
+    StaleHoldsNothing,
+    /// The winners of an unsettled market may close their positions.
+    WinnersLeave,
+}
+
+thread_local!(static MADE: Cell<Option<Mistake>> = const { Cell::new(None) });
+
+impl Mistake {
+    /// Switches it on, for this thread alone.
+    #[cfg(debug_assertions)]
+    pub fn plant(self) {
+        MADE.set(Some(self));
+    }
+
+    #[inline(always)]
+    pub fn is_planted(self) -> bool {
+        cfg!(debug_assertions) && MADE.get() == Some(self)
     }
 }
 

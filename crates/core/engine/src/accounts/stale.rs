@@ -4,6 +4,7 @@
 //! leave what the stale position could lose, beside their margin. Or else it could lose its money to a friend, or isolate it. A pool
 //! that has less can still close its other positions, near their marks.
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::{AccountId, Price, Rejection, Side};
 
 use super::Accounts;
@@ -37,7 +38,7 @@ impl Accounts {
     /// What the account's trades must leave in its cross pool, beyond initial margin.
     #[inline]
     pub fn held_for_stale(&self, markets: &Markets, account: AccountId) -> i128 {
-        self.stale_risk(markets, account.into())
+        if Mistake::StaleHoldsNothing.is_planted() { 0 } else { self.stale_risk(markets, account.into()) }
     }
 
     pub fn holds_stale(&self, markets: &Markets, pool: Pool) -> bool {

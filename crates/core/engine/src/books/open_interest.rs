@@ -1,5 +1,6 @@
 //! The limits on what a match may add to a market's positions.
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::{MarketId, Rejection, Side};
 
 use super::Trading;
@@ -34,7 +35,8 @@ impl Trading<'_> {
     #[cold]
     fn changes_winners(&self, side: Side, taker: &Taker, lots: u64) -> bool {
         let won = |lots: i64| (side.sign() * lots).max(0);
-        self.planned(taker, lots).any(|(before, after)| won(after) != won(before))
+        let is_barred = |added| added > 0 || added < 0 && !Mistake::WinnersLeave.is_planted();
+        self.planned(taker, lots).any(|(before, after)| is_barred(won(after) - won(before)))
     }
 
     /// Each party's position before the plan, and after.

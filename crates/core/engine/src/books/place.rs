@@ -1,5 +1,6 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::block::OrderRef;
 use tidewater_types::fees::FeeRates;
 use tidewater_types::fixes::Fix;
@@ -195,7 +196,8 @@ impl Trading<'_> {
         // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
         let is_closing = order.reduce_only && !is_whole;
         let winners = self.winners_in_doubt(taker.market).filter(|_| is_closing);
-        let barring = winners.filter(|_| self.block.has(Fix::CloseEndsWhereBarred));
+        let barring = winners
+            .filter(|_| self.block.has(Fix::CloseEndsWhereBarred) && !Mistake::WinnersLeave.is_planted());
         // Under rules 5 a barred one removes nothing, so a holder with no share left must not try again and again.
         let is_probing = winners.is_some() && barring.is_none() && self.block.meter.room == 0;
         let paid_for = match () {

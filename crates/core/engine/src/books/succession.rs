@@ -1,5 +1,6 @@
 //! What passes from an order to the one that takes over from it: by a replace, an amendment, a mass quote or a stop's firing.
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::{AccountId, Key, MarketId, Size};
@@ -43,7 +44,8 @@ impl Trading<'_> {
             return Legacy { name, label, filled: self.books.filled(name), pair: None };
         };
         let pair = stop.trigger.pair.filter(|&key| stops.get(OrderRef { key, ..name }).is_none());
-        Legacy { name, label, filled: stop.filled, pair: pair.map(|key| (key, stop.position())) }
+        let filled = if Mistake::AmendmentForgetsFills.is_planted() { Size(0) } else { stop.filled };
+        Legacy { name, label, filled, pair: pair.map(|key| (key, stop.position())) }
     }
 
     /// Passes on the ties of an order that has just ended. A stop that fires is its own heir.
@@ -69,7 +71,7 @@ impl Trading<'_> {
         if let Some((key, position)) = legacy.pair.filter(|_| !heir.is_stop) {
             let pair = OrderRef { key, ..legacy.name };
             let is_tied = position == (heir.terms.account, heir.terms.market) && pair != heir.name;
-            if is_firing || is_tied {
+            if is_firing || is_tied && !Mistake::ReplacedStopLeavesPair.is_planted() {
                 self.end_linked(pair, position.0, Removal::PAIR);
             }
         }

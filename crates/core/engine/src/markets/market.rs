@@ -1,6 +1,7 @@
 //! One market: its terms, and what one lot is worth and needs as margin.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_policy::planted::Mistake;
 use tidewater_types::margin::Tier;
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
@@ -188,8 +189,11 @@ impl Market {
             if self.is_unsettled { div_up(self.unsettled_move().abs(), BILLION) as u64 } else { 0 };
         let held_back = u64::from(pending) * self.tick_value + unsettled;
         self.initial = (value.div_ceil(self.spec.max_leverage.into()) + held_back) as i64;
-        self.maintenance =
-            if self.delisted { 0 } else { value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64 };
+        self.maintenance = if self.delisted && !Mistake::DelistedNeedsMargin.is_planted() {
+            0
+        } else {
+            value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64
+        };
     }
 
     /// The market's terms with these changes, if they are within their limits.

@@ -8,6 +8,7 @@ mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, Side};
@@ -258,7 +259,7 @@ impl RiskPass<'_> {
             let most = firm.most_to_lose_while_pending(gain, &self.markets[market], &position, lots);
             let share = firm.share_of_equity(maintenance).min(most.div_euclid(lots.into()));
             // Winners must stay to share their market's deficit, and their orders must not bar the way.
-            let staying = self.markets[market].winners();
+            let staying = self.markets[market].winners().filter(|_| !Mistake::WinnersLeave.is_planted());
             let closed = self.close_on_book(turn, Part::all(slot), share, staying);
             let left = closed * share + self.worst_standing(turn.pool).equity - before.equity;
             self.ledger().charge_penalty(turn.pool, market, left.min(closed * maintenance / 2));

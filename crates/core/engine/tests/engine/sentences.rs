@@ -8,9 +8,9 @@ mod judge;
 use std::collections::BTreeSet;
 
 use rand::prelude::*;
+use tidewater_policy::planted::Mistake;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::{LimitedGrant, Limits, Placement, Predecessor, Supervisor};
-use tidewater_types::seal::Rules;
 use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
@@ -106,8 +106,8 @@ impl Search {
     }
 }
 
-fn breaches(rules: Rules, seed: u64) -> BTreeSet<Sentence> {
-    let mut venue = Venue::under(rules);
+fn breaches(seed: u64) -> BTreeSet<Sentence> {
+    let mut venue = Venue::new();
     let [owner, other] = [(); 2].map(|()| venue.open(10_000_000 * DOLLAR));
     assert_eq!([(); 3].map(|()| venue.onboard()), [AGENTS[0], AGENTS[1], SUPERVISOR]);
     venue.seal();
@@ -139,11 +139,35 @@ fn no_sentence_is_broken() {
     let seeds =
         std::env::var("SENTENCE_SEEDS").map_or(500, |seeds| seeds.parse().expect("a number of seeds"));
     for seed in 0..seeds {
-        assert_eq!(breaches(Rules::NEWEST, seed), BTreeSet::new(), "seed {seed}");
+        assert_eq!(breaches(seed), BTreeSet::new(), "seed {seed}");
     }
 }
 
 #[test]
 fn an_owners_replacement_is_not_taken_for_its_agents_pair_of_the_same_key() {
-    assert_eq!(breaches(Rules::NEWEST, 4_716), BTreeSet::new());
+    assert_eq!(breaches(4_716), BTreeSet::new());
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn the_search_finds_each_planted_mistake() {
+    let missed = Vec::from_iter(
+        [
+            (Mistake::CancelMissesAgentsOrders, Sentence::CancelledOrderNeverRuns),
+            (Mistake::CancelBarsEveryAgent, Sentence::OnlyWhatWasNamedIsCancelledFirst),
+            (Mistake::CancelForgetsWhatRan, Sentence::OrderThatRanIsNotSaidNeverToHave),
+            (Mistake::AmendmentForgetsFills, Sentence::AmendmentIncludesFills),
+            (Mistake::RejectedStopReplaces, Sentence::RejectedStopReplacesNothing),
+            (Mistake::SwitchEndsExits, Sentence::SwitchLeavesReduceOnlyStops),
+            (Mistake::HeldBackStopEnds, Sentence::HeldBackStopIsTriedAgain),
+            (Mistake::FiredStopSleeps, Sentence::FiredStopFinishes),
+            (Mistake::ReplacedStopLeavesPair, Sentence::RestingPairGoesWithItsStop),
+        ]
+        .into_iter()
+        .filter(|(mistake, sentence)| {
+            mistake.plant();
+            !(0..500).any(|seed| breaches(seed).contains(sentence))
+        }),
+    );
+    assert_eq!(missed, []);
 }

@@ -2,6 +2,7 @@
 
 use std::iter;
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::stops::{Trigger, WaitingStop};
 use tidewater_types::{AccountId, Key, MarketId, Order, Price};
@@ -66,7 +67,10 @@ impl Books {
             self.order_or_stop(OrderRef { key: entry?, ..stop.name })
         };
         let is_spared = |order: Resting| match self.stops.get(order.name()) {
-            Some(_) => cause == Removal::Liquidation || order.reduce_only && cause.spares_exits(),
+            Some(_) => {
+                cause == Removal::Liquidation
+                    || order.reduce_only && cause.spares_exits() && !Mistake::SwitchEndsExits.is_planted()
+            }
             None => self.is_exit(&order),
         };
         // An entry may be a stop that awaits another, even in a circle.

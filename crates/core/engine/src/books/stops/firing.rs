@@ -6,6 +6,7 @@
 //! A reduce-only stop is there to get its account out. So it is not rejected for a limit that it cannot afford, and a market
 //! one does not lapse for a thin book. What is left is tried again after a pause, wherever the mark then is.
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::later::Delimited;
 use tidewater_types::stamp::Stamp;
@@ -52,7 +53,11 @@ impl Trading<'_> {
     /// Ends pauses, and finds about `most` of the stops that the marks have reached. Markets share the work equally.
     pub fn find_due_stops(&mut self, most: usize) {
         let stops = &mut self.books.stops;
-        let rested = stops.paused.range(..=(self.now, u64::MAX)).take(most / 2);
+        let rested = stops
+            .paused
+            .range(..=(self.now, u64::MAX))
+            .take(most / 2)
+            .filter(|_| !Mistake::FiredStopSleeps.is_planted());
         for slot in Vec::from_iter(rested.map(|(_, &slot)| slot)) {
             stops.make_due(slot);
         }
@@ -159,7 +164,9 @@ impl Trading<'_> {
                 let position = self.books.stakes.slab[stake].position;
                 order.price = self.affordable_limit(&order, position, order.price);
             }
-            is_held_back = order.size < size || order.price != own_limit || is_too_large;
+            is_held_back = order.size < size
+                || order.price != own_limit && !Mistake::HeldBackStopEnds.is_planted()
+                || is_too_large;
             // Only the last piece may rest, since all have the stop's name.
             if is_held_back {
                 order.time_in_force = TimeInForce::ImmediateOrCancel;

@@ -1,5 +1,6 @@
 //! Placing a stop. It runs at its commit, so that one which replaces another leaves no block without either.
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::block::OrderRef;
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::stops::{Stop, Trigger};
@@ -43,7 +44,8 @@ impl Engine {
             self.attach_label(order, label, &mut claim);
         }
         let checked = self.check_stop(&order, stop, claim);
-        if let Some(legacy) = legacy.filter(|_| checked.is_ok()) {
+        if let Some(legacy) = legacy.filter(|_| checked.is_ok() || Mistake::RejectedStopReplaces.is_planted())
+        {
             self.succeed(
                 &order,
                 &legacy,

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use tidewater_policy::planted::Mistake;
 use tidewater_types::{Price, Side};
 
 use crate::accounts::Pool;
@@ -15,7 +16,8 @@ impl RiskPass<'_> {
     /// only the newest count for it.
     pub(super) fn may_have_slipped(&mut self, pool: Pool) -> bool {
         let now = self.now;
-        self.is_sound_at(pool, |market, side| market.best_recent_price(side, now))
+        !Mistake::SlipLiquidates.is_planted()
+            && self.is_sound_at(pool, |market, side| market.best_recent_price(side, now))
             && (self.worst_standing(pool).equity >= 0
                 || self.waited_ms(pool) < SLIP_WAIT_MS
                 || self.is_sound_at(pool, |market, _| market.imminent_price(now)))

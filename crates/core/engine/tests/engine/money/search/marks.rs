@@ -61,7 +61,7 @@ impl Search {
 
     /// The gang is hedged in two markets that move as one, so it is sound at every true price. Now and then the prices of one or both
     /// are wrong for under a second.
-    fn run_slips_among_true_moves(&mut self) -> Verdict {
+    pub(super) fn run_slips_among_true_moves(&mut self) -> Verdict {
         (self.is_exposed, self.is_quoting) = (true, false);
         self.level()?;
         for trader in self.gang.clone() {

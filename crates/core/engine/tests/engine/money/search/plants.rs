@@ -1,4 +1,4 @@
-//! The watcher must object to blocks whose records have been falsified.
+//! The watcher must object to blocks whose records have been falsified, and to those of an engine with a planted mistake.
 
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::*;
@@ -52,4 +52,55 @@ fn a_trade_that_adds_to_a_pending_deficit_is_found() {
         let is_closing = |it: &&mut Fill| it.taker.order.is_some() && it.price != Price(10_000);
         fills(records).filter(is_closing).for_each(|it| it.taker_side = it.taker_side.opposite());
     });
+}
+
+#[cfg(debug_assertions)]
+mod in_the_engine {
+    use tidewater_policy::planted::Mistake;
+
+    use super::super::{FEW, Search, Verdict, search};
+
+    fn assert_found(findings: &[&str], mistake: Mistake, seeds: u64, course: fn(&mut Search) -> Verdict) {
+        let found = search(&FEW, seeds, &|search: &mut Search| {
+            mistake.plant();
+            course(search)
+        });
+        findings.iter().for_each(|finding| assert!(found.contains_key(finding), "{finding}: {found:#?}"));
+    }
+
+    #[test]
+    fn a_slip_that_closes_a_sound_position_is_found() {
+        assert_found(
+            &["a slip closes a sound position"],
+            Mistake::SlipLiquidates,
+            20,
+            Search::run_slips_among_true_moves,
+        );
+    }
+
+    #[test]
+    fn the_liquidation_of_a_sound_account_is_found() {
+        assert_found(
+            &["a sound account is liquidated"],
+            Mistake::DelistedNeedsMargin,
+            200,
+            Search::run_to_maintenance,
+        );
+    }
+
+    #[test]
+    fn ways_out_of_a_deficit_are_found() {
+        let findings =
+            ["a winner gets out before a deficit is dealt", "a winner gets out of an unsettled market"];
+        assert_found(&findings, Mistake::WinnersLeave, 200, Search::run_stops);
+    }
+
+    #[test]
+    fn ways_out_from_behind_a_stale_position_are_found() {
+        let findings = [
+            "a fill spends what a stale position may have lost",
+            "a stale position's pool closes far from the mark",
+        ];
+        assert_found(&findings, Mistake::StaleHoldsNothing, 100, Search::run_beside_a_stale_market);
+    }
 }
