@@ -25,5 +25,9 @@ prices to its edge or one unit beside it. That caught all five. It moved the see
 
 **A wrong first guess.** With the ledger awake in half of the seeds and tiny capacities, 52% of all entries were refused and tested little. Now about a fifth are.
 
-**What it does not cover.** Rules 6; the engine's threads, which `scripts/time-executor.py --threads 3` compares by the last block of a large load; and
+**Rules 6** have no release to judge them. The same traffic and the same comparisons run against the live engine with every shortcut off. A third
+engine restarts at random, with or without shortcuts, and must make the same blocks. It also writes snapshots several blocks late, as a node does.
+Only its blocks are compared, since a restart forgets which copies await a second notice. This judges shortcuts and derived state, and no rule.
+
+**What it does not cover.** A mistake in rules 6's own few changes, and
 batches with a malformed end, which the copy cannot be given.

@@ -8,7 +8,6 @@ tests, the existing workloads, the audit, and the tests of the DAG, marks, quota
 |---|---|---|
 | The simulator's `witness/time.rs` | Anchors of rules 4 that follow older rules may leap freely | Exempt only the hand-over |
 | The engine's `equivalence.rs` and `sentences.rs` | The traffic changed, so pinned seeds may miss their cases | Script the cases, or assert that they are reached |
-| Four tests that showed the searches finding rules 4's mistakes | Deleted with those rules | Planted bugs |
 | `tests/clients/released/` | The pins of the JSON API, its schema and the command line went with 0.3.0's programs | Record them from 0.5.0 |
 | Both SDKs' scripted chains | The ambiguous, throttled and expired cases, though secondary cancels are still sent | Those verdicts |
 | The simulator's `expect_no_block_of` | It looks only at the plan's epoch | Any later one too |

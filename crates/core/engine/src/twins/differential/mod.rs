@@ -1,14 +1,16 @@
-//! The live engine against release 0.5.0's, under rules 5: both get the same seeded traffic, and all that they say must be equal.
+//! The live engine against a judge: both get the same seeded traffic, and all that they say must be equal. Under rules 5 the judge
+//! is release 0.5.0's engine. Under rules 6 it is the live one without its shortcuts, and a third that restarts makes the same blocks.
 //!
 //! It runs twice. As a unit test both engines have [tiny limits](tidewater_engine::limits), which a small venue crosses, and
 //! in `tests/differential.rs` they have the real ones. `scripts/differential` runs both for more entries.
 
 mod pair;
 mod questions;
+mod restarts;
 mod traffic;
 
 use std::collections::BTreeSet;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::catch_unwind;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rand::prelude::*;
 use tidewater_types::action::Operation;
 use tidewater_types::block::Record;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Action, Effect};
 
 use self::pair::Pair;
@@ -26,6 +29,8 @@ const BLOCKS: usize = 120;
 const SEEDS_SURVEYED: u64 = 300;
 /// Under rules 5: the actions but `Operate`, the operations but `Control` and `Admin`, and those two's own.
 const KINDS_OF_MESSAGE: usize = 27 + 13 + 6 + 15;
+/// Rules 6 add `ClientDeadMan`.
+const LATER_KINDS: usize = 1;
 
 #[derive(Default)]
 struct Seen {
@@ -52,8 +57,8 @@ fn kind(action: &Action) -> String {
 }
 
 /// Panics at the first difference. `tamper` may change the live engine before it starts.
-fn compare(seed: u64, tamper: fn(&mut tidewater_engine::Engine)) -> Seen {
-    let (mut traffic, mut pair, mut seen) = (Mixed::new(seed), Pair::new(seed), Seen::default());
+fn compare(seed: u64, rules: Rules, tamper: fn(&mut tidewater_engine::Engine)) -> Seen {
+    let (mut traffic, mut pair, mut seen) = (Mixed::new(seed), Pair::new(seed, rules), Seen::default());
     tamper(&mut pair.live);
     for _ in 0..BLOCKS {
         let (input, mut was_awake) = (traffic.block(&pair.live), [false; 2]);
@@ -89,8 +94,7 @@ fn setting(name: &str, usual: u64) -> u64 {
     std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
 }
 
-#[test]
-fn the_live_engine_does_under_rules_5_what_the_release_did() {
+fn search(rules: Rules, kinds_of_message: usize) {
     let (wanted, first) = (setting("DIFFERENTIAL_ENTRIES", 0), setting("FIRST_SEED", 0));
     let least_end = if wanted == 0 { first + SEEDS_SURVEYED } else { first };
     let (next, all, failed) =
@@ -101,7 +105,7 @@ fn the_live_engine_does_under_rules_5_what_the_release_did() {
             if seed >= least_end && all.lock().unwrap().entries >= wanted {
                 return;
             }
-            let Ok(seen) = catch_unwind(|| compare(seed, |_| {})) else {
+            let Ok(seen) = catch_unwind(|| compare(seed, rules, |_| {})) else {
                 failed.lock().unwrap().insert(seed);
                 return;
             };
@@ -116,18 +120,29 @@ fn the_live_engine_does_under_rules_5_what_the_release_did() {
         (all.into_inner().unwrap(), failed.into_inner().unwrap());
     assert!(failed.is_empty(), "these seeds differ: {failed:?}");
     println!(
-        "{entries} entries agree, of which {refusals} were refused and {successes} succeeded, in seeds {first} to about {}",
+        "{entries} entries agree under rules {rules}, of which {refusals} were refused and {successes} succeeded, in seeds {first} to about {}",
         next.into_inner()
     );
     if first == 0 && wanted == 0 {
         assert!(refusals > entries / 100 && successes > entries / 5);
-        kinds.iter().for_each(|kinds| assert_eq!(kinds.len(), KINDS_OF_MESSAGE, "only these ran: {kinds:?}"));
+        kinds.iter().for_each(|kinds| assert_eq!(kinds.len(), kinds_of_message, "only these ran: {kinds:?}"));
     }
 }
 
 #[test]
-fn an_engine_with_smaller_budgets_for_liquidation_is_told_from_the_release() {
-    let differs =
-        |seed| catch_unwind(AssertUnwindSafe(|| compare(seed, |live| live.halve_budgets(12)))).is_err();
-    assert!((0..SEEDS_SURVEYED).any(differs));
+fn the_live_engine_does_under_rules_5_what_the_release_did() {
+    search(Rules::V5, KINDS_OF_MESSAGE);
+}
+
+#[test]
+fn under_rules_6_no_shortcut_or_restart_changes_anything() {
+    search(Rules::V6, KINDS_OF_MESSAGE + LATER_KINDS);
+}
+
+#[test]
+fn an_engine_with_smaller_budgets_for_liquidation_is_told_from_either_judge() {
+    for rules in [Rules::V5, Rules::V6] {
+        let differs = |seed| catch_unwind(|| compare(seed, rules, |live| live.halve_budgets(12))).is_err();
+        assert!((0..SEEDS_SURVEYED).any(differs));
+    }
 }

@@ -7,12 +7,12 @@ use tidewater_types::query::Query;
 use tidewater_types::query::market::MarketQuery;
 use tidewater_types::{AccountId, MarketId, SenderId};
 
-use super::pair::{Pair, assert_same, convert};
+use super::pair::{Judge, Pair, assert_same, convert, with_judge};
 use super::traffic::Mixed;
 use crate::venue::public_key;
 
 /// About one account, market and recent message.
-pub fn ask(Pair { live, released, .. }: &Pair, traffic: &mut Mixed) {
+pub fn ask(Pair { live, judge, .. }: &Pair, traffic: &mut Mixed) {
     let (OrderRef { sender, key }, reference) = (traffic.recent(), traffic.reference());
     let rng = traffic.rng();
     let (account, market) = (AccountId(rng.random_range(0..10)), MarketId(rng.random_range(0..4)));
@@ -56,15 +56,17 @@ pub fn ask(Pair { live, released, .. }: &Pair, traffic: &mut Mixed) {
         AdminQuery::OperatorKeys,
         AdminQuery::Proposals,
     ];
-    for query in of_the_account.into_iter().chain(of_the_venue).chain(of_the_operator.map(Query::Admin)) {
-        assert_same(&query, live.query(asker, &query), released.query(convert(&asker), &convert(&query)));
-    }
-    let its_sender = convert(&sender);
-    assert_same(&"a fate", [live.fate(sender, key)], [released.fate(its_sender, convert(&key))]);
-    assert_same(&"a generation", [live.generation(sender)], [released.generation(its_sender)]);
-    assert_same(&"a login", live.login(&public_key), released.login(&convert(&public_key)));
     let attempts = Vec::from_iter((0..12).map(|serial| (OrderRef { sender, key }, serial)));
     let gateway = tidewater_types::GatewayId(rng.random_range(0..3));
-    let its = released.trace(convert(&gateway), convert(&attempts));
-    assert_same(&"a trace", [live.trace(gateway, attempts)], [its]);
+    with_judge!(judge, judge => {
+        for query in of_the_account.into_iter().chain(of_the_venue).chain(of_the_operator.map(Query::Admin)) {
+            assert_same(&query, live.query(asker, &query), judge.query(convert(&asker), &convert(&query)));
+        }
+        let its_sender = convert(&sender);
+        assert_same(&"a fate", [live.fate(sender, key)], [judge.fate(its_sender, convert(&key))]);
+        assert_same(&"a generation", [live.generation(sender)], [judge.generation(its_sender)]);
+        assert_same(&"a login", live.login(&public_key), judge.login(&convert(&public_key)));
+        let its = judge.trace(convert(&gateway), convert(&attempts));
+        assert_same(&"a trace", [live.trace(gateway, attempts)], [its]);
+    });
 }
