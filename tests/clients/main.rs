@@ -3,7 +3,6 @@
 mod admission;
 mod bad_input;
 mod binary;
-mod browser;
 mod chains;
 mod cli;
 mod customers;
@@ -24,6 +23,7 @@ mod quoting;
 mod reads;
 mod relays;
 mod risk;
+mod screen;
 mod sick;
 mod stolen_gateway;
 mod stored;

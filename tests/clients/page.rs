@@ -1,6 +1,6 @@
 //! The operator's page in a real browser. `TIDEWATER_SCREENSHOTS` names a folder for a picture of each state.
 
-pub mod browser;
+mod browser;
 
 use std::process::Command;
 use std::time::Duration;

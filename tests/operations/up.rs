@@ -68,7 +68,7 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
     let addresses = |guide: &[String]| {
         guide.iter().filter(|line| line.contains("127.0.0.1")).cloned().collect::<Vec<_>>()
     };
-    assert_eq!((addresses(&guide).len(), addresses(&guide_again)), (3, addresses(&guide)));
+    assert_eq!((addresses(&guide).len(), addresses(&guide_again)), (4, addresses(&guide)));
     assert_eq!(holdings(), before);
     assert_eq!(succeed(dir, "markets").matches("-PERP").count(), 150);
     fail(dir, "account --as operator --account 3");

@@ -54,7 +54,8 @@ async fn link(Args { on, venue }: Args) -> anyhow::Result<()> {
     let gateways = &session.cluster.gateways;
     // Some clients resolve `info` against it, as a browser does, which drops all that follows the last slash.
     let url = format!("https://{}{PATH}/{token}/", gateways[session.venue.gateway].http);
-    let plain_url = plain::address(&session.cluster.folder).map(|it| format!("http://{it}{PATH}/{token}/"));
+    let plain_url = plain::address(&session.cluster.folder, plain::PORT_FILE)
+        .map(|it| format!("http://{it}{PATH}/{token}/"));
     let (address, private_key) = (wallet.address(), wallet.private_key());
     if session.venue.json {
         return Ok(print(

@@ -1,6 +1,7 @@
 //! The commands that talk to a running venue as a client.
 
 mod actions;
+pub mod authorise;
 mod history;
 pub mod key_files;
 mod link;
@@ -35,6 +36,8 @@ pub enum Command {
     },
     /// Make a URL and a wallet with which Hyperliquid's clients can trade an account
     Link(link::Args),
+    /// Let the browser that shows this code trade an account
+    Authorise(authorise::Args),
     /// Make a key pair, and print its public key
     Keygen {
         /// A name for the venue folder's secrets/NAME.key, or a path that ends in .key
@@ -57,6 +60,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::View(command) => views::run(command).await.map(|()| ExitCode::SUCCESS),
             Command::Operator { command, sending } => operator::run(command, sending).await,
             Command::Link(args) => link::run(args).await,
+            Command::Authorise(args) => authorise::run(args).await,
             Command::Keygen { name, dir } => {
                 let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;

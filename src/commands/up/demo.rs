@@ -1,8 +1,10 @@
 //! The markets, traders and oracle of the local demo. Each step first asks the venue what it has, so
 //! a set-up that was cut short, or done before, ends in the same state.
 
+use std::path::Path;
+
 use anyhow::{Result, bail};
-use tidewater_client::{Error, Sender};
+use tidewater_client::{Client, Error, Sender};
 use tidewater_config::{Folder, keys};
 use tidewater_types::action::Operation;
 use tidewater_types::orders::Ladder;
@@ -60,6 +62,10 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
         }
     }
     Ok(())
+}
+
+pub async fn log_in(client: &Client, key_file: &Path) -> Result<Sender> {
+    Ok(key_files::log_in(client, keys::read(key_file)?, key_file, false).await?.1)
 }
 
 /// Which of the demo's markets this is, if it is one.
@@ -121,13 +127,17 @@ pub async fn post_prices(
 /// The first quotes, a basis point apart.
 async fn quote(maker: &Sender) -> Result<()> {
     let markets = maker.markets().await?.into_iter().filter(|market| number_of(&market.spec).is_some());
-    execute(maker, markets.map(|market| ladder(market.id, market.mark, market.mark.0 / 10_000))).await
+    execute(
+        maker,
+        markets.map(|market| ladder(market.id, market.mark, market.mark.0 / 10_000, QUOTED_LEVELS)),
+    )
+    .await
 }
 
-pub fn ladder(market: MarketId, mark: Price, spacing_ticks: u32) -> Action {
+pub fn ladder(market: MarketId, mark: Price, spacing_ticks: u32, levels: u32) -> Action {
     let [bids, asks] = [-1, 1].map(|away: i32| {
         let price = |level: u32| Price(mark.0.saturating_add_signed(away * (level * spacing_ticks) as i32));
-        (1..=QUOTED_LEVELS).map(|level| (price(level), Size(100 * level))).collect()
+        (1..=levels).map(|level| (price(level), Size(100 * level))).collect()
     });
     Action::Quote(Box::new(Ladder { account: MAKERS_ACCOUNT, market, bids, asks, cancels_only: false }))
 }

@@ -12,6 +12,7 @@ use tidewater_types::balance::Transfer;
 use tidewater_types::query::MarketView;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
 
+use super::crash::Crash;
 use super::demo::{self, MAJORS, MAKERS_ACCOUNT};
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -21,6 +22,8 @@ const ROUNDS_PER_TURN: usize = 10;
 const STEP_TICKS: i32 = 4;
 /// Between the maker's levels. It leaves room for the example makers to quote ahead.
 const SPACING_TICKS: u32 = 8;
+/// On each side, enough to fill the trading screen's book.
+const LEVELS: u32 = 12;
 /// The taker starts once every book has had a little time.
 const FIRST_TAKE_ROUND: usize = 3;
 const TAKERS_MONEY: Money = Money(2_000_000 * 1_000_000);
@@ -32,11 +35,12 @@ pub struct Life {
     takers_account: Option<AccountId>,
     /// How far each market that has moved is from where it began. So one that is priced by hand carries on from there.
     offsets: BTreeMap<MarketId, i32>,
+    crash: Option<Crash>,
 }
 
 impl Life {
-    pub fn new(oracle: Sender, maker: Sender) -> Self {
-        Self { oracle, maker, takers_account: None, offsets: BTreeMap::new() }
+    pub fn new(oracle: Sender, maker: Sender, crash: Option<Crash>) -> Self {
+        Self { oracle, maker, takers_account: None, offsets: BTreeMap::new(), crash }
     }
 
     /// A still venue only has its prices repeated. Without that its markets would take only cancels.
@@ -66,7 +70,8 @@ impl Life {
             let offset = before.unwrap_or(0) + rand::random_range(-STEP_TICKS..=STEP_TICKS);
             let offset = offset.clamp(-10 * STEP_TICKS, 10 * STEP_TICKS);
             self.offsets.insert(market.id, offset);
-            Some(Price(market.mark.0.saturating_add_signed(offset - before.unwrap_or(0)).max(1)))
+            let drift = self.crash.as_ref().map_or(0, |crash| crash.drift(round, market));
+            Some(Price(market.mark.0.saturating_add_signed(offset - before.unwrap_or(0) + drift).max(1)))
         };
         let moved = demo::post_prices(&self.oracle, step).await?;
 
@@ -74,10 +79,13 @@ impl Life {
         let clear =
             |market| Action::CancelAll { account: Some(MAKERS_ACCOUNT), market: Some(market), agent: None };
         self.maker.execute_all(fresh.into_iter().map(clear)).await;
-        let ladder = |&(market, mark): &(MarketId, Price)| demo::ladder(market, mark, SPACING_TICKS);
+        let ladder = |&(market, mark): &(MarketId, Price)| demo::ladder(market, mark, SPACING_TICKS, LEVELS);
         self.maker.execute_all(moved.iter().map(ladder)).await;
         if round >= FIRST_TAKE_ROUND {
             self.take(&moved).await?;
+        }
+        if let Some(crash) = &mut self.crash {
+            crash.play(round, &self.maker).await?;
         }
         Ok(())
     }

@@ -86,14 +86,6 @@ impl Browser {
         call(&format!("{}/execute/sync", self.session), Some(json!({ "script": script, "args": [] })))
     }
 
-    /// Presses Enter in the element that has the focus, and holds it for so many `repeats`.
-    pub fn press_enter(&self, repeats: usize) {
-        let key = |kind| json!({ "type": kind, "value": "\u{e007}" });
-        let keys = Vec::from_iter(std::iter::repeat_n(key("keyDown"), 1 + repeats).chain([key("keyUp")]));
-        let actions = json!({ "actions": [{ "type": "key", "id": "keyboard", "actions": keys }] });
-        call(&format!("{}/actions", self.session), Some(actions));
-    }
-
     /// What the first element that matches shows, or nothing.
     pub fn text(&self, selector: &str) -> String {
         self.run(&format!("return document.querySelector({selector:?})?.innerText ?? ''"))

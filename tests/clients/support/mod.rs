@@ -8,6 +8,8 @@ mod room;
 mod venue;
 mod web;
 
+pub use calm::{OUTLAST_STALLS, keep_clear_of_the_hour};
 pub use link::link;
+pub use room::room_for_a_venue;
 pub use venue::{ALICE, BOB, MARK, Venue, catch_up, order};
 pub use web::{Http, WebSocket, certificate_hash, dial, login_request};

@@ -76,7 +76,7 @@ pub(crate) fn run(
         tls,
         shown,
         bridge.clone(),
-        tidewater_hyperliquid::router(bridge),
+        tidewater_hyperliquid::router(bridge).merge(tidewater_screen::router_of_gateway(cluster, id)),
     )?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);

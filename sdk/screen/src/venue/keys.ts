@@ -1,0 +1,116 @@
+/**
+ * This browser's keys for an account, and how the account's owner authorises them. WebCrypto makes them so that no
+ * script can read them, and IndexedDB keeps them for this origin alone.
+ */
+
+import { del, get, keys as places, set } from "idb-keyval";
+import { type Client, mintAgent, type Sender, SigningKey } from "tidewater-perps";
+
+import { type Desk, isRefusal } from "./account";
+import type { Action } from "./api";
+import { sleep } from "./live";
+import { authoriseInDemo, connect, type DemoAccount, type Site } from "./site";
+
+/** The trader's and the supervisor's. An agent can cancel only its own orders, so one key would not do. */
+export type Keys = [SigningKey, SigningKey];
+
+const placeOf = (account: number): string => `keys of account ${account}`;
+
+export const newKeys = (): Promise<Keys> => Promise.all([SigningKey.generate(), SigningKey.generate()]);
+
+export async function loadKeys(account: number): Promise<Keys | undefined> {
+  const pairs = await get<[CryptoKeyPair, CryptoKeyPair]>(placeOf(account));
+  return pairs && Promise.all([SigningKey.fromPair(pairs[0]), SigningKey.fromPair(pairs[1])]);
+}
+
+/** The accounts for which this browser has keys. */
+export const knownAccounts = async (): Promise<number[]> =>
+  (await places<string>()).map((place) => Number(place.replace(/\D/g, "")));
+
+export const forgetKeys = (account: number): Promise<void> => del(placeOf(account));
+
+export async function logIn(client: Client, account: number, keys: Keys): Promise<Desk> {
+  return { account, trader: await client.login(keys[0]), supervisor: await client.login(keys[1]) };
+}
+
+/** On a connection of its own, which forgets every key that was used on it. */
+async function briefly<T>(site: Site, work: (client: Client) => Promise<T>): Promise<T> {
+  const client = connect(site);
+  return work(client).finally(() => client.close());
+}
+
+export function areAuthorised(site: Site, account: number, keys: Keys): Promise<boolean> {
+  return briefly(site, async (client) => {
+    try {
+      const { trader, supervisor } = await logIn(client, account, keys);
+      await Promise.all([trader.account(account), supervisor.account(account)]);
+      return true;
+    } catch (error) {
+      if (isRefusal(error)) return false;
+      throw error;
+    }
+  });
+}
+
+/** Keeps the keys once the venue takes them. */
+export async function awaitAuthority(
+  site: Site,
+  account: number,
+  keys: Keys,
+  signal: AbortSignal,
+): Promise<void> {
+  for (let waitMs = 100; !(await areAuthorised(site, account, keys)); waitMs = Math.min(2 * waitMs, 2000)) {
+    await sleep(waitMs, signal);
+    signal.throwIfAborted();
+  }
+  await set(placeOf(account), [keys[0].pair, keys[1].pair]);
+}
+
+/** For `tidewater authorise`. It holds no secret, and only this owner can use it. */
+export async function codeFor(keys: Keys, owner: number): Promise<string> {
+  const mints = await Promise.all(keys.map((key) => mintAgent(key, owner)));
+  return mints.map((it) => it.public_key + it.proof).join("");
+}
+
+export async function authoriseByDemo(site: Site, { account, owner }: DemoAccount): Promise<void> {
+  const keys = await newKeys();
+  await authoriseInDemo(account, await codeFor(keys, owner));
+  await awaitAuthority(site, account, keys, AbortSignal.timeout(20_000));
+}
+
+async function execute(owner: Sender, action: Action, hint = "") {
+  const { effect } = await owner.execute(action);
+  if (effect.type === "rejected") throw new Error(`The venue rejected that: ${effect.message}. ${hint}`);
+  return effect;
+}
+
+async function mint(owner: Sender, key: SigningKey): Promise<number> {
+  const effect = await execute(owner, await mintAgent(key, owner.id));
+  if (effect.type !== "registered") throw new Error("The venue registered no key.");
+  return effect.sender;
+}
+
+/** The owner's secret signs one login, and is neither kept nor sent. Without an `account`, this is for its first. */
+export async function authoriseByOwner(
+  site: Site,
+  secret: string,
+  chosen: number | undefined,
+): Promise<number> {
+  const [keys, ownersKey] = [await newKeys(), await SigningKey.fromSeed(secret)];
+  const account = await briefly(site, async (client) => {
+    const owner = await client.login(ownersKey);
+    const owned = (await owner.accounts()).map((it) => it.id);
+    const account = chosen ?? owned[0];
+    if (account === undefined) throw new Error("That key owns no account.");
+    if (!owned.includes(account)) {
+      throw new Error(`That key does not own account ${account}. It owns: ${owned.join(", ") || "none"}.`);
+    }
+    const [trader, supervisor] = [await mint(owner, keys[0]), await mint(owner, keys[1])];
+    const hint = "An account has at most 16 supervisors: revoke those of browsers that you no longer use.";
+    await execute(owner, { type: "grant_supervisor", account, agent: supervisor }, hint);
+    await execute(owner, { type: "grant", account, agent: trader });
+    return account;
+  });
+  await awaitAuthority(site, account, keys, AbortSignal.timeout(20_000));
+  return account;
+}

@@ -1,0 +1,101 @@
+/** All that this tab has sent, and what became of it. One whose fate is unknown is looked up, also after a reload. */
+
+import { useSyncExternalStore } from "react";
+
+import { eventsOf } from "../trading/events";
+import { type Report, reportFate, reportState, UNKNOWN_FATE } from "../trading/reports";
+import type { Desk } from "./account";
+import type { Action } from "./api";
+import { describe, follow, type Source } from "./live";
+
+const STORED = "messages in doubt";
+const KEPT = 100;
+
+export interface Message {
+  id: string;
+  account: number;
+  sender: number;
+  /** What was asked, in words. */
+  title: string;
+  key?: string;
+  sentMs: number;
+  changedMs: number;
+  report: Report;
+  /** The client that sent it is still at work on it. */
+  isSending: boolean;
+}
+
+const stored = JSON.parse(sessionStorage.getItem(STORED) ?? "[]") as Message[];
+let messages = stored.map((it): Message => ({ ...it, report: UNKNOWN_FATE, isSending: false }));
+const listeners = new Set<() => void>();
+
+export const isOpen = ({ report }: Message): boolean => report.tone === "waiting" || report.tone === "doubt";
+
+function publish(next: Message[]): void {
+  messages = next.filter((it, place) => place < KEPT || isOpen(it));
+  sessionStorage.setItem(STORED, JSON.stringify(messages.filter((it) => it.key && isOpen(it))));
+  listeners.forEach((listener) => listener());
+}
+
+function change(id: string, changes: Partial<Message>): void {
+  publish(messages.map((it) => (it.id === id ? { ...it, ...changes, changedMs: Date.now() } : it)));
+}
+
+function subscribe(listener: () => void): () => void {
+  listeners.add(listener);
+  return () => listeners.delete(listener);
+}
+
+/** Newest first. */
+export const useMessages = (): Message[] => useSyncExternalStore(subscribe, () => messages);
+
+export const isSending = (): boolean => messages.some((it) => it.isSending);
+
+/** Sends the action under one key, however often it has to be tried. The answer is its last report. */
+export async function send(desk: Desk, title: string, action: Action, by = desk.trader): Promise<Report> {
+  const [id, sentMs] = [crypto.randomUUID(), Date.now()];
+  let report = reportState({ type: "sending" });
+  const message = { id, account: desk.account, sender: by.id, title, sentMs, changedMs: sentMs, report };
+  publish([{ ...message, isSending: true }, ...messages]);
+  try {
+    // A throttled cancel is still wanted later. Whether an order is, the trader must decide.
+    const pending = await by.submit(action, { retryThrottled: action.type.startsWith("cancel") });
+    const stop = pending.state.subscribe((state) =>
+      change(id, { key: pending.key, report: reportState(state) }),
+    );
+    await pending.fate;
+    stop();
+    report = reportState(pending.state.value, action);
+  } catch (error) {
+    report = { tone: "bad", text: `Not sent: ${describe(error)}.` };
+  }
+  change(id, { report, isSending: false });
+  return report;
+}
+
+/** Adds what the venue does unasked, such as a liquidation. */
+export function events({ account, trader }: Desk): Source<never> {
+  return ({ signal }) =>
+    follow(trader, { type: "account", account }, signal, ({ records }) => {
+      const common = {
+        account,
+        sender: trader.id,
+        sentMs: Date.now(),
+        changedMs: Date.now(),
+        isSending: false,
+      };
+      for (const event of eventsOf(records, account, trader.id)) {
+        publish([{ ...common, ...event, id: crypto.randomUUID() }, ...messages]);
+      }
+    });
+}
+
+export async function lookUpDoubts({ account, trader, supervisor }: Desk): Promise<void> {
+  for (const { id, key, sender } of messages.filter(
+    (it) => it.account === account && isOpen(it) && !it.isSending,
+  )) {
+    const asker = [trader, supervisor].find((it) => it.id === sender);
+    const report = asker && key ? reportFate(await asker.fate(key)) : undefined;
+    if (report) change(id, { report });
+  }
+}

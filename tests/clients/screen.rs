@@ -1,0 +1,42 @@
+//! The trading screen in a real browser. Each file in `sdk/screen/tests` starts a venue of its own, by `tidewater up`.
+
+use std::path::Path;
+
+use tokio::process::Command;
+
+use crate::python::succeeds;
+use crate::support::{OUTLAST_STALLS, keep_clear_of_the_hour, room_for_a_venue};
+
+async fn playwright(file: &str) {
+    let (_turn, results) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    keep_clear_of_the_hour();
+    let mut npm = Command::new("npm");
+    npm.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/screen")).kill_on_drop(true);
+    npm.args(["test", "--silent", "--", file, "--output"]).arg(results.path());
+    succeeds(npm.env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater")).envs([OUTLAST_STALLS])).await;
+}
+
+#[tokio::test]
+async fn it_trades() {
+    playwright("trading.spec").await;
+}
+
+#[tokio::test]
+async fn it_foretells_cost_and_liquidation_price() {
+    playwright("estimates.spec").await;
+}
+
+#[tokio::test]
+async fn only_an_owner_authorises_it() {
+    playwright("access.spec").await;
+}
+
+#[tokio::test]
+async fn it_tells_the_truth_through_faults() {
+    playwright("faults.spec").await;
+}
+
+#[tokio::test]
+async fn it_shows_the_crash() {
+    playwright("crash.spec").await;
+}
