@@ -66,3 +66,4 @@
 | On a starved host leaders kept handing over, and none lowered the capacity | [leaders-kept-handing-over](leaders-kept-handing-over.md) |
 | A stopped venue followed four strays that traded on 0.4.0 | [four-undated-strays-took-over](four-undated-strays-took-over.md) |
 | Blocks stopped for 360 ms when all of a leader's disks hung | [hung-leader-named-no-successor](hung-leader-named-no-successor.md) |
+| A primary that stood in for its worker waited again after each commit | [stand-in-waited-after-each-commit](stand-in-waited-after-each-commit.md) |

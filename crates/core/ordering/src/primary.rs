@@ -32,7 +32,7 @@ use crate::pruning::Pruning;
 use crate::read_index::{self, ReadIndex};
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
-use crate::stand_in::{self, StandIn};
+use crate::stand_in::StandIn;
 use crate::timing::Timing;
 use crate::view::View;
 use crate::{forcing, losses, stranded, upgrading};
@@ -219,7 +219,7 @@ impl Primary {
             }
             (NodeId::Executor(_), ToPrimary::Prepared(rules)) => self.view.rules.prepared = rules,
             (NodeId::Executor(_), ToPrimary::Borrowed(batches)) => {
-                stand_in::keep(batches, &mut self.view, out)
+                self.stand_in.keep(batches, &mut self.view, out)
             }
             (NodeId::Executor(_), ToPrimary::Ahead(anchor)) => self.salvage.note_snapshot(anchor),
             (NodeId::Executor(_), ToPrimary::NeedReadIndex { round }) => {

@@ -20,7 +20,10 @@ use crate::view::View;
 pub struct StandIn {
     /// The newest commit, and since when a vote has been due after it. A new term does not end that wait.
     blocked: Option<(u64, Micros)>,
+    /// The newest anchor whose batches were asked for, and when.
+    asked: Option<(u64, Micros)>,
     ask_at_us: Micros,
+    /// Since one last brought a batch. Each goes to the next nearest holder.
     attempts: usize,
 }
 
@@ -31,10 +34,13 @@ impl StandIn {
         let committed = chain.committed();
         self.blocked.take_if(|(index, _)| *index != committed.id.index);
         let Some(before) = chain.before_the_offered() else { return };
-        let since_us = self.blocked.get_or_insert((committed.id.index, now_us)).1;
+        // A commit of no more than was asked for does not show that the others can do without this vote.
+        let asked = self.asked.filter(|&(index, _)| committed.id.index <= index);
+        let since_us = self.blocked.get_or_insert((committed.id.index, asked.map_or(now_us, |it| it.1))).1;
         // Usually four others commit the anchor within a round trip.
         let waited_us = now_us.saturating_sub(since_us.max(view.stalls.woke_us()));
-        if waited_us < timers.round_trip_us + timers.heartbeat_us || now_us < self.ask_at_us {
+        let others_may = view.peers.recent(now_us).count() >= QUORUM;
+        if others_may && waited_us < timers.round_trip_us + timers.heartbeat_us || now_us < self.ask_at_us {
             return;
         }
         // A worker that cannot get a batch brings a takeover about, which drops the anchor if four have not voted for it.
@@ -49,30 +55,33 @@ impl StandIn {
                 it.workers.get(usize::from(lane.shard.0)).is_some_and(|run| run.0 != 0)
                     && it.receipts.tip(lane).is_some_and(|held| held.seq >= from)
             };
-            let holders = Vec::from_iter(view.peers.heard(now_us).filter(holds).map(|it| it.author));
+            let mut holders = Vec::from_iter(view.peers.heard(now_us).filter(holds).map(|it| it.author));
+            holders.sort_by_key(|&holder| view.layout.round_trip_us(view.me, holder));
             if !holders.is_empty() && lane.kind != LaneKind::Orders {
                 let holder = holders[self.attempts % holders.len()];
                 out.send(NodeId::Executor(view.me), ToExecutor::Borrow { holder, lane, from, to: tip.seq });
+                self.asked = Some((chain.tip().id.index, now_us));
                 self.ask_at_us = now_us + timers.round_trip_us + timers.report_us;
             }
         }
         self.attempts += usize::from(self.ask_at_us > now_us);
     }
-}
 
-/// Takes what the executor has fetched.
-pub fn keep(mut batches: Vec<Batch>, view: &mut View, out: &mut Outbox) {
-    let chain = &mut view.chain;
-    let Some(lane) = batches.first().map(|it| it.lane) else { return };
-    // A receipt speaks for all the batches before it, so there must be no gap.
-    let mut wanted = (chain.custody().first_lacking(lane, chain.committed())..).peekable();
-    batches.retain(|it| it.is_intact() && wanted.next_if_eq(&it.tip.seq).is_some());
-    // The worker may only be cut off from its peers.
-    batches
-        .iter()
-        .for_each(|it| out.send(NodeId::Worker(view.me, it.lane.shard), ToWorker::Returned(it.clone())));
-    if !batches.is_empty() {
-        tracing::warn!(?lane, batches = batches.len(), "storing batches for a worker that has failed");
-        chain.take_into_custody(batches);
+    /// Takes what the executor has fetched.
+    pub fn keep(&mut self, mut batches: Vec<Batch>, view: &mut View, out: &mut Outbox) {
+        let chain = &mut view.chain;
+        let Some(lane) = batches.first().map(|it| it.lane) else { return };
+        // A receipt speaks for all the batches before it, so there must be no gap.
+        let mut wanted = (chain.custody().first_lacking(lane, chain.committed())..).peekable();
+        batches.retain(|it| it.is_intact() && wanted.next_if_eq(&it.tip.seq).is_some());
+        // The worker may only be cut off from its peers.
+        batches
+            .iter()
+            .for_each(|it| out.send(NodeId::Worker(view.me, it.lane.shard), ToWorker::Returned(it.clone())));
+        if !batches.is_empty() {
+            tracing::warn!(?lane, batches = batches.len(), "storing batches for a worker that has failed");
+            chain.take_into_custody(batches);
+            (self.ask_at_us, self.attempts) = (0, 0);
+        }
     }
 }

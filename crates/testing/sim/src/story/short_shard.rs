@@ -102,8 +102,7 @@ fn so_does_one_whose_workers_are_cut_from_each_other() {
 
 /// Up to three replicas are lost. Then, with cancels in flight, all but three workers of shard 0 fail at one moment.
 #[test]
-#[should_panic(expected = "seed 11: no block after")]
-fn known_issue_cancels_in_flight_as_a_shard_loses_its_fourth_worker_hold_no_block_up() {
+fn cancels_in_flight_as_a_shard_loses_its_fourth_worker_hold_no_block_up() {
     let faults: [fn(&mut World, usize, Micros); 4] = [
         |world, worker, back_us| {
             world.stop(worker, false);
