@@ -13,8 +13,6 @@ tests, the existing workloads, the audit, and the tests of the DAG, marks, quota
 | The simulator's `expect_no_block_of` | It looks only at the plan's epoch | Any later one too |
 | `a_fills_cursor`, and the test of two forced starts | They no longer cover rivals in one epoch | A case with a false `--after-epoch` |
 | The two `known_issue_a_rare_seed` tests | New messages moved their seeds, which no longer fail, and a search of 10 minutes on 12 busy cores found no others | A search of about 30,000 seeds |
-| The story of failing disks, seed 17 | It now meets the known outage that the witness does not see, so it is expected to fail there and the rest of its story is not played. The reading did not cover this | Find whether the leader or the witness is wrong. The witness counts any committed batch as progress, certified or not |
-| `of_a_crowd_that_is_nearly_alone`, `cancels_in_flight_as_a_shard_loses` (seed 11), `hardly_any_retry_behind_an_order` | 0.5.0 passes them. They now break `stalled`, make no block in time, and break `wrongly_throttled` 27 times. They keep their limits, but are expected to fail, so what follows the failure in each is not checked. The reading did not cover this | Bisect them. The suspects are 783e7226, 0c9a33b5 and 95dde707, which changed timing |
 
 An independent test on real processes also left two small mismatches open. In 5 of 340 cancels of chains with stops or agents' orders, the first client
 was told `Cancelled`, and another client's resend `Rejected`. And a far first price left a new market stale until it was repeated, where the manual says for a second.

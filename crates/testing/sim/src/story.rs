@@ -552,6 +552,7 @@ impl<'a> Story<'a> {
                 .chain((!scenario.profile.judges_service()).then_some(storm))
                 .chain(self.nemesis.delays.iter().filter(|_| !scenario.profile.judges_service()).cloned())
                 .collect(),
+            refused_on_purpose: self.world.witness.refused_at_random.clone(),
             ..Facts::default()
         }
     }

@@ -3,8 +3,8 @@
 
 mod time;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_check::history::{BlockRecorder, Event, Recorder, Stream};
@@ -14,7 +14,9 @@ use tidewater_types::delta::Differ;
 use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
 use tidewater_types::query::past::Cursor;
 use tidewater_types::vertex::{Gossip, Vertex};
-use tidewater_types::{Epoch, GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId};
+use tidewater_types::{
+    Epoch, GatewayId, Height, Incarnation, Key, Micros, NodeId, QUORUM, ReplicaId, SenderId,
+};
 
 use self::time::Time;
 use crate::MS;
@@ -37,6 +39,8 @@ pub struct Witness {
     recovering: BTreeMap<ReplicaId, (Incarnation, Term)>,
     differs: BTreeMap<ReplicaId, Differ>,
     pub proofs: Proofs,
+    /// A client that has been told that its copy is in doubt does not hear of this.
+    pub refused_at_random: BTreeSet<(SenderId, Key)>,
     headers: BTreeMap<Height, BlockHeader>,
     /// Each executor's and follower's newest block.
     pub heights: BTreeMap<NodeId, Height>,
@@ -74,6 +78,7 @@ pub struct Witness {
 impl Witness {
     pub fn new(shards: u8) -> Self {
         Self {
+            refused_at_random: BTreeSet::new(),
             anchors: BTreeMap::new(),
             recovering: BTreeMap::new(),
             differs: BTreeMap::new(),
@@ -222,6 +227,10 @@ impl Witness {
             }
             Message::Executor(ToExecutor::StateOffer(StateOffer::Ready { .. })) => {
                 coverage.count("snapshots lent")
+            }
+            Message::Gateway(ToGateway::Refused(refusals)) => {
+                let at_random = refusals.iter().filter(|it| it.rate_per_s == 0 && !it.is_trial());
+                self.refused_at_random.extend(at_random.map(|it| (it.sender, it.key)));
             }
             Message::Worker(ToWorker::Fetched { batches, .. }) => {
                 coverage.add("batches repaired", batches.len() as u64)

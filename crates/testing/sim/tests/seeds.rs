@@ -212,12 +212,11 @@ fn blocks_come_soon_after_a_long_outage() {
     assert_all_pass(0..48, |seed| run_ambush(Ambush::OutlastEveryTimer, seed));
 }
 
-/// Of each 1,000 keys, so many may be late, and a tenth as many refused. Nothing else may break. Returns how many were late.
+/// Of each 1,000 keys, so many may be late. Nothing else may break. Returns how many were late.
 fn late_within(per_1000: u64, outcome: &Outcome) -> u64 {
     let violations = &outcome.report.as_ref().unwrap().violations;
     let is_bounded = violations.iter().all(|(promise, &count)| match promise {
         Promise::Late => 1_000 * count <= per_1000 * outcome.coverage.0["keys"],
-        Promise::WronglyThrottled => 10_000 * count <= per_1000 * outcome.coverage.0["keys"],
         _ => count == 0,
     });
     let has_ended = outcome.failure.as_ref().is_none_or(|it| it.starts_with("broken: "));
@@ -237,8 +236,7 @@ fn the_engines_refusals_make_hardly_anything_late_on_quick_links() {
 
 /// A few seem late, since a copy that was refused while in doubt is given a later copy's outcome.
 #[test]
-#[should_panic(expected = "seed 0 failed: broken: wrongly_throttled, late")]
-fn known_issue_hardly_any_retry_behind_an_order_that_is_then_refused_is_late_on_slow_links() {
+fn hardly_any_retry_behind_an_order_that_is_then_refused_is_late_on_slow_links() {
     let (mut late, story) = (0, |seed| {
         refuse_copies_at_random(2);
         run_ambush(Ambush::SlowTheLinks, seed)

@@ -1,11 +1,12 @@
 //! What the checker must be told about a run. Times are on the clock of the events.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{GatewayId, HolderId, Micros, ReplicaId, SenderId, Shard};
+use tidewater_types::{GatewayId, HolderId, Key, Micros, ReplicaId, SenderId, Shard};
 
 use super::{FACTS_FILE, Host, VERSION, in_file, require_version};
 
@@ -51,6 +52,9 @@ pub struct Facts {
     /// The history has version 2, whose venues wrote no ledger and charged funding by the lot.
     #[serde(skip)]
     pub has_no_ledger: bool,
+    /// The keys that the simulator had the engine refuse. If one never runs, the venue has not left it to expire.
+    #[serde(skip)]
+    pub refused_on_purpose: BTreeSet<(SenderId, Key)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

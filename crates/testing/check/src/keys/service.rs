@@ -47,6 +47,7 @@ impl Case<'_> {
         let Some(ran) = self.executions.first() else {
             if judged
                 .any(|copy| matches!(copy.end, End::Expired | End::InDoubt) && self.had_time_to_run(copy))
+                && !self.run.facts.refused_on_purpose.contains(&(self.name.sender, self.name.key))
             {
                 broken(Promise::WronglyThrottled, Count::WronglyThrottled, "left to expire within its share");
             }

@@ -18,28 +18,15 @@ const REPAIR_US: u64 = 30_000 * MS;
 #[test]
 fn the_venue_trades_and_keeps_its_past_after_disks_have_failed_hung_and_nearly_filled() {
     let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
-    run_many_of(
-        tell,
-        (0..SEEDS).filter(|&it| it != SAYS_AN_UNSEEN_OUTAGE).chain(NO_SNAPSHOT_IS_READABLE),
-        |outcome| {
-            coverage.merge(&outcome.coverage);
-            failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
-            true
-        },
-    );
+    run_many_of(tell, (0..SEEDS).chain(NO_SNAPSHOT_IS_READABLE), |outcome| {
+        coverage.merge(&outcome.coverage);
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+        true
+    });
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
     for drawn in ["disk errors", "stops for disk errors", "hung disks", "nearly full disks"] {
         assert!(coverage.0.contains_key(drawn), "no {drawn}");
     }
-}
-
-/// Every worker's writes fail, and half a second later all lose power. Once this passes, the seed goes back among the others.
-const SAYS_AN_UNSEEN_OUTAGE: u64 = 17;
-
-#[test]
-#[should_panic(expected = "and there was none")]
-fn known_issue_a_rare_seed_says_no_outage_that_its_witness_did_not_see() {
-    assert_eq!(tell(SAYS_AN_UNSEEN_OUTAGE).failure, None);
 }
 
 fn tell(seed: u64) -> Outcome {

@@ -1,6 +1,6 @@
 //! Holds the committed anchors to what the venue promises of its clock, and of the outages that its seals say.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::clock::ClockState;
 use tidewater_types::dag::{Anchor, AnchorId, Start, WorkerTips};
@@ -31,6 +31,8 @@ pub struct Time {
     /// When the last block was made, and when each shard last had a batch committed.
     made_us: Micros,
     moved_us: Vec<Micros>,
+    /// When each anchor was proposed, until it commits.
+    proposed_us: BTreeMap<AnchorId, Micros>,
     /// The last time at which any of those had been long ago, or a cold start was under way.
     blocked_us: Micros,
     /// Seals that said an outage when there had been none. Those of a leader that was cut off never commit.
@@ -58,6 +60,7 @@ impl Time {
     }
 
     pub fn proposed(&mut self, anchor: &Anchor) {
+        self.proposed_us.entry(anchor.id).or_insert(self.now_us);
         if anchor.start == Start::Warm
             && anchor.seal.blocked_ms > 0
             && self.now_us > self.blocked_us + SAYING_US
@@ -82,11 +85,15 @@ impl Time {
         if leap_ms > LONGEST_LEAP_MS + self.now_us / MS && !is_new && !self.is_confirmed {
             return Err(format!("the clock leaps by {leap_ms} ms at anchor {index}, unconfirmed"));
         }
+        // Batches that only a later leader got committed show that makers could cancel when they were proposed, and not since.
+        let is_inherited = self.proposed_us.keys().any(|it| it.term > anchor.id.term);
+        let moved_us = self.proposed_us.remove(&anchor.id).filter(|_| is_inherited).unwrap_or(self.now_us);
+        self.proposed_us.retain(|it, _| it.term >= anchor.id.term);
         self.moved_us.resize(anchor.cut.shards().into(), 0);
         let shards = parent.cut.0.chunks(REPLICAS).zip(anchor.cut.0.chunks(REPLICAS));
         for (at_us, (before, after)) in self.moved_us.iter_mut().zip(shards) {
             let has_moved = before.iter().zip(after).any(|(before, after)| adds_a_batch(before, after));
-            *at_us = if has_moved && !self.lacks_a_fourth { self.now_us } else { *at_us };
+            *at_us = if has_moved && !self.lacks_a_fourth { moved_us.max(*at_us) } else { *at_us };
         }
         self.is_cold |= anchor.start != Start::Warm;
         // A block of older rules ends as of before the stop. The first of today's must say the outage.
