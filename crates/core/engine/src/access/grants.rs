@@ -9,7 +9,6 @@ use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
-use super::versions::Versions;
 use crate::clock::{KEY_LEAD_MS, Timers};
 use crate::limits::{MAX_GRANTS_PER_OWNER, MAX_SUPERVISORS};
 use crate::store::{Bits, Keyed, Ordered, Row, Table, prefetch};
@@ -75,7 +74,6 @@ pub struct Grants {
     owners: Bits,
     /// By account: one agent whose listed grant covers every market and has no limits, or the operator for none.
     unrestricted: Vec<SenderId>,
-    pub versions: Versions,
 }
 
 impl Grants {
@@ -87,12 +85,6 @@ impl Grants {
             .sorted()
             .for_each(|grant| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
         grants
-    }
-
-    /// That of a check of authority which is made now.
-    #[inline]
-    pub fn version(&self) -> u64 {
-        self.versions.newest()
     }
 
     /// Of the grant in force.
@@ -203,11 +195,7 @@ impl Grants {
 
     /// Takes the force out of every grant whose expiry is before `now`.
     pub fn lapse(&mut self, now: UnixMillis) {
-        let before = self.expiries.advance(now);
-        match self.expiries.passed_since((before, (AccountId(0), SenderId(0)))) {
-            Some(lapsed) => lapsed.for_each(|(account, _)| self.versions.outdate(account)),
-            None => self.versions.outdate_all(),
-        }
+        self.expiries.advance(now);
     }
 
     /// Ends and returns the lapsed grant whose turn it is.
@@ -288,7 +276,6 @@ impl Grants {
                 self.unrestricted[account.0 as usize] = SenderId::OPERATOR;
             }
             self.counts.entry(grant.owner).and_modify(|count| *count -= 1);
-            self.versions.outdate(account);
         } else {
             self.ended.remove(&(grant.latest.deadline(), account, agent));
         }

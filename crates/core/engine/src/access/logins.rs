@@ -189,7 +189,6 @@ impl Access {
             let credential = Credential { public_key, retired: true, next_from: Key::default() };
             self.registry.put(Fact::Credential(sender, credential));
             self.registry.log_out(LoggedOut::Key(public_key));
-            self.grants.versions.outdate_all();
         }
     }
 }

@@ -14,7 +14,6 @@ mod registry;
 mod senders;
 mod spending;
 mod switches;
-mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -171,9 +170,6 @@ impl Access {
     pub fn set_frozen(&mut self, account: AccountId, frozen: bool, by: Key) -> Result<(), Rejection> {
         self.registry.check_newest(Subject::Freeze(account), by)?;
         self.registry.put(Fact::Freeze { account, frozen, by });
-        if frozen {
-            self.grants.versions.outdate(account);
-        }
         Ok(())
     }
 

@@ -32,6 +32,7 @@ pub struct Maker {
     held: i128,
     /// Before the plan, once a step has needed it.
     first: Option<Appraisal>,
+    unnetted: Option<i128>,
     isolated: Option<Box<Isolated>>,
 }
 
@@ -46,23 +47,27 @@ struct Appraisal {
 }
 
 impl Maker {
+    /// `gross` is at least the initial margin of the account's orders that are behind no position, if any such bound is known.
     #[inline]
-    pub fn new(accounts: &mut Accounts, markets: &Markets, slot: Slot) -> Self {
+    pub fn new(accounts: &mut Accounts, markets: &Markets, slot: Slot, gross: Option<i64>) -> Self {
         let position @ &Position { account, lots, .. } = &accounts.positions[slot];
         let isolated = position.is_isolated.then(|| Box::new(accounts.isolated(markets, *position)));
         let lost = accounts.debtors().owed_by(account.into(), accounts, markets);
-        let least_free = accounts.least_free(markets, account, 1);
+        let least_free =
+            gross.map_or(i128::MIN, |it| accounts.least_free(markets, account, 1) - i128::from(it));
         let held = accounts.held_for_stale(markets, account);
-        Self { lots, first_lots: lots, lost, least_free, held, first: None, isolated }
+        Self { lots, first_lots: lots, lost, least_free, held, first: None, unnetted: None, isolated }
     }
 
-    /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
+    /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead. `unnetted` works out the exact
+    /// margin for which `gross` stood.
     pub fn fill(
         &mut self,
         (accounts, markets): (&Accounts, &Markets),
         fee_ppm: i32,
         order: &Offer,
         wanted: u64,
+        unnetted: &dyn Fn() -> i128,
     ) -> Result<Size, Removal> {
         let most = if order.reduce_only { closable(self.lots, order.side) } else { u64::MAX };
         let lots = wanted.min(order.remaining.0.into()).min(most);
@@ -76,7 +81,7 @@ impl Maker {
             loss = self.fill_isolated((accounts, markets), order, lots, fee).ok_or(Removal::Margin)?;
         // Initial margin counts the resting orders, so no fill of them needs more.
         } else if self.lost + loss + self.held > self.least_free
-            && !self.affords((accounts, markets), order, lots, loss, fee)
+            && !self.affords((accounts, markets), order, lots, (loss, fee), unnetted)
         {
             return Err(Removal::Margin);
         }
@@ -101,12 +106,13 @@ impl Maker {
         (accounts, markets): (&Accounts, &Markets),
         order: &Offer,
         lots: u64,
-        loss: i128,
-        fee: i128,
+        (loss, fee): (i128, i128),
+        unnetted: &dyn Fn() -> i128,
     ) -> bool {
         let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
         let Appraisal { standing: first, position_margin, in_doubt, pending_gain } =
             self.first((accounts, markets), order);
+        let unnetted = *self.unnetted.get_or_insert_with(unnetted);
         let held = accounts.position_in(order.account, order.market);
         let with = |lots| {
             if lots == held.lots {
@@ -135,7 +141,7 @@ impl Maker {
             let (firm, gain) = accounts.without_debts(held.pool(), firm(before), gain);
             firm.may_close(market, &with(self.lots), lots as i64, [loss; 2], gain)
         };
-        covers(first.initial)
+        covers(first.initial + unnetted)
             || closes && kept == 0 && may_close()
             || covers(position_margin + with(lots_after).least_initial(market) - held.least_initial(market))
     }

@@ -115,12 +115,10 @@ impl Accounts {
         }
     }
 
-    /// Whether the cross pool has so much free margin, beyond its unpaid funding and what its stale markets hold back.
+    /// What the cross pool may not spend of its free margin: its unpaid funding, and what its stale markets hold back.
     #[inline(always)]
-    pub fn can_spare(&mut self, markets: &Markets, account: AccountId, needed: i128) -> bool {
-        let owed = self.debtors().owed_by(account.into(), self, markets).max(0);
-        let needed = needed + owed + self.held_for_stale(markets, account);
-        self.least_free(markets, account, needed) >= needed
+    pub fn withheld(&self, markets: &Markets, account: AccountId) -> i128 {
+        self.debtors().owed_by(account.into(), self, markets).max(0) + self.held_for_stale(markets, account)
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! Whether a sender may place an order. Its stake remembers the answer until a grant changes.
+//! Whether a sender may place an order, and the limits of its grant.
 
 use tidewater_types::orders::Limits;
 use tidewater_types::{AccountId, MarketId, Money, Order, Price, Rejection, SenderId, Size};
@@ -6,45 +6,25 @@ use tidewater_types::{AccountId, MarketId, Money, Order, Price, Rejection, Sende
 use super::Trading;
 use crate::accounts::closable;
 use crate::markets::reaches;
-use crate::store::{Keyed, Slot};
+
+/// Shows that a sender may trade an account in a market, and that both exist.
+#[derive(Clone, Copy)]
+pub struct Authority {
+    /// Its grant has limits.
+    pub(super) is_limited: bool,
+}
 
 impl Trading<'_> {
-    /// The sender's stake, if it may trade this account in this market.
     #[inline(always)]
     pub fn authorise(
-        &mut self,
+        &self,
         sender: SenderId,
         account: AccountId,
         market: MarketId,
-        guess: Slot,
-    ) -> Result<Slot, Rejection> {
-        if let Some((slot, stake)) = self.books.stakes.slab.find_near((account, sender, market), guess)
-            && stake.is_authorised_at(self.access.grants().versions.oldest_that_holds(account))
-            && (stake.len() > 0
-                || self
-                    .accounts
-                    .positions()
-                    .get(stake.position)
-                    .is_some_and(|it| it.id() == (account, market)))
-        {
-            return Ok(slot);
-        }
-        self.aside().authorise_afresh(sender, account, market)
-    }
-
-    #[inline(never)]
-    fn authorise_afresh(
-        &mut self,
-        sender: SenderId,
-        account: AccountId,
-        market: MarketId,
-    ) -> Result<Slot, Rejection> {
+    ) -> Result<Authority, Rejection> {
         let is_limited = self.access.authorise(self.accounts, sender, account, market)?.is_some();
-        self.markets.get(market)?;
-        self.drop_idle_rows();
-        let stake = self.open_stake((account, sender, market)).stake;
-        self.books.stakes.slab[stake].authorise(self.access.grants().version(), is_limited);
-        Ok(stake)
+        let is_listed = usize::from(market.0) < self.markets.len();
+        if is_listed { Ok(Authority { is_limited }) } else { Err(Rejection::UnknownMarket) }
     }
 
     /// A reduce-only order adds nothing by itself. But the other orders on its side may have been let through because of
@@ -54,7 +34,6 @@ impl Trading<'_> {
         &self,
         agent: SenderId,
         order: &Order,
-        position: Slot,
         price: Price,
         size: Size,
     ) -> Result<(), Rejection> {
@@ -62,7 +41,8 @@ impl Trading<'_> {
             self.access.grants().terms(order.account, agent).and_then(|terms| terms.limits.as_deref());
         let Limits { max_order_value, max_position_value, max_distance_bps } =
             limits.copied().unwrap_or_default();
-        let (market, position) = (&self.markets[order.market], &self.accounts.positions()[position]);
+        let market = &self.markets[order.market];
+        let position = self.books.whole_position(self.accounts, order.account, order.market);
         let fits = |lots: i64, most: Option<Money>| {
             most.is_none_or(|most| i128::from(lots) * market.worth() <= most.0)
         };

@@ -9,7 +9,7 @@ use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::limits::in_range;
-use crate::store::Slot;
+use crate::store::{NONE, Slot};
 
 impl Books {
     pub(super) fn mark_exit(&mut self, order: &Resting) {
@@ -85,7 +85,7 @@ impl Trading<'_> {
         kill(self);
         for &slot in exits {
             let order = self.books.orders[slot];
-            let stake = self.open_stake(order.stake_id()).stake;
+            let stake = self.open_stake(order.stake_id(), NONE).stake;
             let location = self.books.orders.derived_mut(slot);
             (location.stake, location.cell) = (stake, self.books.stakes.add(stake, &order, slot));
             self.books.reduce_only.add(&order, slot);

@@ -134,15 +134,16 @@ impl Trading<'_> {
             return false;
         }
         let stops = scope.account.map_or(0, |it| self.books.stops_on(it)) as u32;
+        let found = self.stakes_in(scope);
         let Books { expiries, stakes, orders, .. } = &mut *self.books;
-        let stakes = stakes.in_scope(scope).into_iter().map(|(_, slot)| &stakes.slab[slot]);
-        let count = stakes.clone().map(|stake| stake.len()).sum::<u32>() + stops;
+        let found = found.iter().map(|&(_, slot)| &stakes.slab[slot]);
+        let count = found.clone().map(|stake| stakes.len_of(stake)).sum::<u32>() + stops;
         if count > SMALL_SWEEP && expiries.orders_read >= SEARCHED_PER_BLOCK {
             return false;
         }
         expiries.orders_read += count;
         let mut names =
-            Vec::from_iter(stakes.flat_map(|stake| stake.orders.iter()).map(|slot| orders[slot].name()));
+            Vec::from_iter(found.flat_map(|stake| stakes.orders_in(stake)).map(|slot| orders[slot].name()));
         if stops > 0 {
             names.extend(self.books.stops_in(scope).0.iter().map(|it| it.name));
         }

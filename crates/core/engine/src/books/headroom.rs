@@ -1,9 +1,9 @@
 //! The one quick test of an order: that it is far from every limit on its price, its size and its margin.
 //!
 //! It may say no where the exact checks in [`place`](super::place) would say yes, and never the other way round. It reads no
-//! position and no stake. An order under a grant with limits never asks it.
+//! position and no stake. The limits of a grant are checked apart.
 
-use tidewater_types::{Order, Price, SenderId, TimeInForce};
+use tidewater_types::{AccountId, Order, Price, SenderId, TimeInForce};
 
 use super::{Books, Trading};
 use crate::limits::{MAX_OPEN_ORDERS, has_room_for_order};
@@ -13,8 +13,22 @@ impl Trading<'_> {
     /// If so, those checks would neither reject the order nor change it. Its account and its market must exist.
     #[inline(always)]
     pub(super) fn has_headroom(&mut self, sender: SenderId, order: &Order) -> bool {
-        self.most_margin_needed(sender, order)
-            .is_some_and(|needed| self.accounts.can_spare(self.markets, order.account, needed))
+        let Some(needed) = self.most_margin_needed(sender, order) else { return false };
+        let needed = needed + self.accounts.withheld(self.markets, order.account);
+        let gross = self.books.stakes.basket_of(order.account).map_or(Some(0), |it| it.gross(self.markets));
+        let known = |gross| self.accounts.known_free(self.markets, order.account, needed + i128::from(gross));
+        gross.and_then(known).is_some() || self.aside().can_spare_afresh(order.account, needed)
+    }
+
+    #[inline(never)]
+    fn can_spare_afresh(&mut self, account: AccountId, needed: i128) -> bool {
+        let basket = self.books.stakes.basket_of_mut(account);
+        let Some(gross) = basket.map_or(Some(0), |it| it.recount((self.accounts, self.markets))) else {
+            return false;
+        };
+        // With less to spare, every order would have the basket counted again. It is better netted.
+        let needed = needed + i128::from(gross) + i128::from(gross / 4);
+        self.accounts.least_free(self.markets, account, needed) >= needed
     }
 
     /// `None` unless the order passes all other checks.

@@ -4,11 +4,13 @@
 //! each order that may add one first looks at a few others in turn, and drops those that are idle. A table
 //! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
 
+use tidewater_types::{AccountId, MarketId};
+
 use super::Trading;
 use super::stakes::Stakes;
 use crate::accounts::Accounts;
 use crate::limits::sized;
-use crate::store::Cursor;
+use crate::store::{Cursor, Slot};
 
 /// Nothing is dropped from a table that is smaller than either of these.
 const KEPT_ROWS: usize = sized(1 << 19, 12);
@@ -26,12 +28,27 @@ pub struct EvictionCursors {
 }
 
 impl EvictionCursors {
-    /// For so many more orders. The caller must hold no slot of an empty stake or a blank position.
-    pub(super) fn drop_idle(&mut self, orders: usize, stakes: &mut Stakes, accounts: &mut Accounts) {
-        self.orders += orders;
-        if self.orders < ORDERS_TOGETHER {
-            return;
-        }
+    /// Call for each stake or position that may be new.
+    #[inline(always)]
+    pub(super) fn note_opening(&mut self) {
+        self.orders += 1;
+    }
+
+    #[inline]
+    pub(super) fn open_position(
+        &mut self,
+        accounts: &mut Accounts,
+        account: AccountId,
+        market: MarketId,
+    ) -> Slot {
+        accounts.positions().find((account, market)).unwrap_or_else(|| {
+            self.note_opening();
+            accounts.position(account, market)
+        })
+    }
+
+    #[inline(never)]
+    fn drop_idle(&mut self, stakes: &mut Stakes, accounts: &mut Accounts) {
         let (looks, kept) =
             (LOOKS * std::mem::take(&mut self.orders), KEPT_ROWS.max(KEPT_ROWS_PER_ACCOUNT * accounts.len()));
         if stakes.slab.len() >= kept {
@@ -44,7 +61,11 @@ impl EvictionCursors {
 }
 
 impl Trading<'_> {
+    /// The caller must hold no slot of an empty stake or a blank position.
+    #[inline(always)]
     pub(super) fn drop_idle_rows(&mut self) {
-        self.books.eviction.drop_idle(1, &mut self.books.stakes, self.accounts);
+        if self.books.eviction.orders >= ORDERS_TOGETHER {
+            self.books.eviction.drop_idle(&mut self.books.stakes, self.accounts);
+        }
     }
 }

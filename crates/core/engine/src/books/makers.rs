@@ -83,6 +83,7 @@ impl<'a> Makers<'a> {
                 for maker in orders.iter().map(|&slot| &books.orders[slot]) {
                     books.prefetch_removal(accounts, maker, 0);
                     accounts.prefetch_account(maker.account);
+                    maker.basket().inspect(|_| accounts.prefetch_position(maker.account, maker.market, 0));
                     look_up(&books.orders, maker.id());
                     books.notes.prefetch_insertion(maker.name());
                 }
@@ -90,6 +91,7 @@ impl<'a> Makers<'a> {
             _ => {
                 for maker in orders.iter().map(|&slot| &books.orders[slot]) {
                     books.prefetch_removal(accounts, maker, 1);
+                    maker.basket().inspect(|_| accounts.prefetch_position(maker.account, maker.market, 1));
                     if maker.is_noted() {
                         guess(&books.notes, books.notes.hash(maker.name()));
                     }

@@ -105,18 +105,26 @@ impl Trading<'_> {
                         steps.push(Step::Remove(slot, Removal::SelfTrade));
                     }
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
-                } else if taker
-                    .staying
-                    .is_some_and(|it| self.accounts.positions()[order.position()].side() == Some(it))
-                {
+                } else if taker.staying.is_some_and(|it| {
+                    self.accounts.position_in(order.account, order.market).side() == Some(it)
+                }) {
                     // A stop that has fired still protects what deleveraging leaves.
                     if !self.books.is_exit(order) {
                         steps.push(Step::Remove(slot, Removal::Margin));
                     }
                 } else {
-                    let maker = makers
-                        .entry(order.account)
-                        .or_insert_with(|| Maker::new(self.accounts, self.markets, order.position()));
+                    let maker = makers.entry(order.account).or_insert_with(|| {
+                        let open =
+                            || self.books.eviction.open_position(self.accounts, order.account, order.market);
+                        let position = order.position().unwrap_or_else(open);
+                        let gross =
+                            self.books.stakes.basket_of_mut(order.account).map_or(Some(0), |basket| {
+                                basket
+                                    .gross(self.markets)
+                                    .or_else(|| basket.recount((self.accounts, self.markets)))
+                            });
+                        Maker::new(self.accounts, self.markets, position, gross)
+                    });
                     let has_winner =
                         winners.is_some_and(|side| side != taker.side || side.sign() * maker.lots > 0);
                     match maker.fill(
@@ -124,6 +132,7 @@ impl Trading<'_> {
                         self.fee_rates(taker, order.account).maker_fee_ppm,
                         &order.offer(),
                         taker.lots - reach.lots,
+                        &|| self.books.unnetted_margin((self.accounts, self.markets), order.account),
                     ) {
                         Err(cause) => steps.push(Step::Remove(slot, cause)),
                         Ok(_) if has_winner => (reach.stopped, *is_barred) = (true, true),
@@ -224,7 +233,8 @@ impl Trading<'_> {
             maker: Party { account: order.account, order: Some(order.name()), fee: maker_fee },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
-        let paid = self.settle(fill, order.position(), taker.position, kind);
+        let position = order.position().unwrap_or_else(|| self.position(order.account, order.market));
+        let paid = self.settle(fill, position, taker.position, kind);
         self.block.traded().add(taker.market, order.price, size, paid);
         // A client that does not follow `Reduced` records would take the order to rest on.
         if ends_early {

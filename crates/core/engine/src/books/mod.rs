@@ -3,6 +3,7 @@
 //! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
 
 mod authority;
+mod basket;
 mod exits;
 mod expiry;
 mod far_limits;
@@ -12,6 +13,7 @@ mod labels;
 mod levels;
 mod makers;
 mod matching;
+mod netting;
 mod notes;
 mod open_interest;
 mod order;
@@ -37,6 +39,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::seal::Seal;
 use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
 
+pub use self::authority::Authority;
 use self::idle::EvictionCursors;
 use self::labels::Labels;
 use self::levels::{Level, Levels};

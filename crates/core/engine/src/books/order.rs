@@ -39,6 +39,7 @@ const _: () = assert!(size_of::<Option<Resting>>() == 64);
 pub struct Location {
     pub stake: Slot,
     pub cell: Cell,
+    /// Or its basket.
     position: Slot,
     /// `NONE` for a dead order that has left the book.
     level: Slot,
@@ -49,6 +50,11 @@ impl Location {
     #[inline(always)]
     pub fn new(stake: Slot, position: Slot) -> Self {
         Self { stake, position, ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub fn unnetted(stake: Slot, basket: Slot, cell: Cell) -> Self {
+        Self { cell, ..Self::new(stake, basket) }
     }
 
     #[inline(always)]
@@ -110,10 +116,16 @@ impl Resting {
         (self.account, self.sender, self.market)
     }
 
-    /// Its account's position in its market. That of a dead order may have been dropped.
+    /// Its account's position in its market, if it is netted. That of a dead order may have been dropped.
     #[inline(always)]
-    pub fn position(&self) -> Slot {
-        self.location.position
+    pub fn position(&self) -> Option<Slot> {
+        (!self.location.cell.is_in_bit_bag()).then_some(self.location.position)
+    }
+
+    /// If it is [unnetted](super::netting).
+    #[inline(always)]
+    pub fn basket(&self) -> Option<Slot> {
+        self.location.cell.is_in_bit_bag().then_some(self.location.position)
     }
 
     #[inline(always)]

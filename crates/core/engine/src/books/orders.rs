@@ -6,6 +6,7 @@ use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, Size};
 
 use super::order::{Location, OrderId, Resting, name_of_id};
+use super::prefetch::Guesses;
 use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::GrantTerms;
@@ -13,21 +14,55 @@ use crate::scope::Scope;
 use crate::store::{Keyed, NONE, Sighting, Slot};
 
 impl Trading<'_> {
-    /// Where an order goes that has these names, which must all exist. An empty stake may have lost its position.
-    pub(super) fn open_stake(&mut self, id @ (account, _, market): StakeId) -> Location {
+    /// The account's position in the market, which is made blank if it has none.
+    #[inline]
+    pub(super) fn position(&mut self, account: AccountId, market: MarketId) -> Slot {
+        self.books.eviction.open_position(self.accounts, account, market)
+    }
+
+    /// Where a netted order goes that has these names, which must all exist. `guess` is at its stake.
+    #[inline(always)]
+    pub(super) fn open_stake(&mut self, id @ (account, _, market): StakeId, guess: Slot) -> Location {
+        // An empty stake may have lost its position.
+        let is_its =
+            |slot| self.accounts.positions().get(slot).is_some_and(|it| it.id() == (account, market));
+        match self.books.stakes.slab.find_near(id, guess).filter(|(_, stake)| stake.swept_by().is_none()) {
+            Some((slot, stake)) if stake.netted() > 0 || is_its(stake.position) => {
+                Location::new(slot, stake.position)
+            }
+            _ => self.aside().open_stake_afresh(id),
+        }
+    }
+
+    #[inline(never)]
+    fn open_stake_afresh(&mut self, id @ (account, _, market): StakeId) -> Location {
+        self.books.eviction.note_opening();
         let (stake, position) = (self.books.stakes.find_or_open(id), self.accounts.position(account, market));
         self.books.stakes.slab[stake].position = position;
         Location::new(stake, position)
     }
 
-    /// `level` is a guess.
+    /// Puts an order that has this slot, or will, in its stake and behind its position.
+    #[inline(never)]
+    pub(super) fn join_stake(&mut self, order: &Resting, slot: Slot, guess: Slot) -> Location {
+        let mut location = self.open_stake(order.stake_id(), guess);
+        self.expose(&Resting { location, ..*order }, order.remaining.0.into());
+        location.cell = self.books.stakes.add(location.stake, order, slot);
+        location
+    }
+
+    /// Only an order that `has_headroom` may stay [unnetted](super::netting). The caller must hold no slot of an empty stake or
+    /// a blank position.
     #[inline(always)]
-    pub(super) fn rest(&mut self, mut order: Resting, level: Slot) -> Slot {
+    pub(super) fn rest(&mut self, mut order: Resting, guesses: Guesses, has_headroom: bool) -> Slot {
         let slot = self.books.orders.next_slot();
-        self.expose(&order, order.remaining.0.into());
-        order.location.cell = self.books.stakes.add(order.stake(), &order, slot);
-        order.location.enqueue(self.books.levels.add(&order, slot, level));
-        self.books.orders.insert(order);
+        let unnetted = if has_headroom { self.join_basket(&order, slot) } else { None };
+        order.location = unnetted.unwrap_or_else(|| {
+            self.drop_idle_rows();
+            self.aside().join_stake(&{ order }, slot, guesses.stake)
+        });
+        order.location.enqueue(self.books.levels.add(&order, slot, guesses.level));
+        self.books.orders.insert_by(guesses.hash, order);
         if order.reduce_only {
             self.books.reduce_only.add(&order, slot);
         }
@@ -132,7 +167,8 @@ impl Trading<'_> {
         if terms.markets.is_empty() && !terms.supervises {
             return BTreeSet::new();
         }
-        let stakes = self.books.stakes.in_scope(Scope::of_agent(account, agent)).into_iter();
+        self.net(account);
+        let stakes = self.stakes_in(Scope::of_agent(account, agent)).into_iter();
         let stops =
             self.books.stops_in(Scope::of_agent(account, agent)).0.into_iter().map(|it| it.order.market);
         stakes.map(|((.., market), _)| market).chain(stops).filter(|&market| !terms.covers(market)).collect()
@@ -140,7 +176,9 @@ impl Trading<'_> {
 
     #[inline(always)]
     pub(super) fn expose(&mut self, order: &Resting, lots: i64) {
-        self.accounts.expose(self.markets, order.position(), order.side, lots);
+        if let Some(position) = order.position() {
+            self.accounts.expose(self.markets, position, order.side, lots);
+        }
     }
 }
 

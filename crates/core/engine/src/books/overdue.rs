@@ -103,7 +103,7 @@ impl Trading<'_> {
         if !self.access.any_overdue() || !self.books.searched_for_overdue.insert(scope) {
             return false;
         }
-        let stakes = self.books.stakes.in_scope(scope).into_iter().map(|(id, _)| id);
+        let stakes = self.stakes_in(scope).into_iter().map(|(id, _)| id);
         let stops = self
             .books
             .stops_in(scope)
@@ -152,7 +152,11 @@ impl Books {
 
     #[inline(always)]
     pub fn is_dead(&self, order: &Resting) -> bool {
-        self.sweeps.any() && self.stakes.slab[order.stake()].swept_by().is_some()
+        self.sweeps.any()
+            && match order.basket() {
+                Some(basket) => self.stakes.baskets[basket].is_dead,
+                None => self.stakes.slab[order.stake()].swept_by().is_some(),
+            }
     }
 
     /// Whether the order only waits to be removed.

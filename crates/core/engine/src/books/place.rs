@@ -7,10 +7,10 @@ use tidewater_types::fixes::Fix;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
+use super::authority::Authority;
 use super::matching::{Reach, Taker};
 use super::order::{Location, Resting};
 use super::prefetch::Guesses;
-use super::stakes::Stake;
 use super::ticks::Priority;
 use crate::accounts::{Checked, Shortfall, closable};
 use crate::incoming::{Incoming, may_rest};
@@ -22,49 +22,49 @@ use crate::scope::Scope;
 use crate::store::Slot;
 
 impl Trading<'_> {
-    /// The stake must be right. `inherited` is how much of its size the orders that it amends have filled.
+    /// `inherited` is how much of its size the orders that it amends have filled.
     #[inline(always)]
     pub fn place(
         &mut self,
         incoming @ &Incoming { name: OrderRef { sender, key }, terms: order, .. }: &Incoming,
-        guesses @ Guesses { stake, level }: Guesses,
+        (authority, guesses): (Authority, Guesses),
         priority: Priority,
         inherited: Size,
     ) -> Result<Effect, Rejection> {
         let Order { account, market, side, price, size, .. } = *order;
-        let Stake { position, is_limited, .. } = self.books.stakes.slab[stake];
-        let has_headroom = !is_limited && inherited.0 == 0 && self.has_headroom(sender, order);
+        let has_headroom = inherited.0 == 0
+            && self.has_headroom(sender, order)
+            && (!authority.is_limited
+                || self.aside().check_grant_limits(sender, &{ *order }, price, size).is_ok());
         if has_headroom
             && may_rest(order)
             && !self.crosses(order, price)
             && !self.books.sweeps.may_kill(priority)
         {
-            let (remaining, reduce_only, location) = (size, false, Location::new(stake, position));
-            self.rest(
-                Resting {
-                    key,
-                    priority,
-                    sender,
-                    account,
-                    price,
-                    remaining,
-                    market,
-                    side,
-                    reduce_only,
-                    location,
-                },
-                level,
-            );
+            let (remaining, reduce_only, location) = (size, false, Location::default());
+            let order = Resting {
+                key,
+                priority,
+                sender,
+                account,
+                price,
+                remaining,
+                market,
+                side,
+                reduce_only,
+                location,
+            };
+            self.rest(order, guesses, true);
             return Ok(Effect::Placed { market, filled: Size(0), resting: size });
         }
-        self.aside().place_in_full(&{ *incoming }, guesses, priority, inherited, has_headroom)
+        self.aside().place_in_full(&{ *incoming }, (authority, guesses), priority, inherited, has_headroom)
     }
 
     #[inline(never)]
     fn place_in_full(
         &mut self,
         &Incoming { name, terms: order, has_fired, .. }: &Incoming,
-        Guesses { stake, level }: Guesses,
+        (authority, guesses): (Authority, Guesses),
         priority: Priority,
         inherited: Size,
         has_headroom: bool,
@@ -74,10 +74,13 @@ impl Trading<'_> {
         if inherited.0 > 0 && inherited >= order.size {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
-        let position = self.books.stakes.slab[stake].position;
+        self.drop_idle_rows();
+        let position = self.position(account, market);
         let (asked, price, size) = match has_headroom {
             true => (order.price, order.price, order.size),
-            false => self.check_exactly(sender, order, stake, Size(order.size.0 - inherited.0))?,
+            false => {
+                self.check_exactly(sender, order, (authority, position), Size(order.size.0 - inherited.0))?
+            }
         };
         if self.any_passable() && self.crosses(order, price) {
             self.pass_front((market, side.opposite()), price);
@@ -97,7 +100,7 @@ impl Trading<'_> {
         // An order whose limit was moved in must not be told that the book was thin, if more rests within its own.
         let if_short = |trading: &mut Self| match price != asked && trading.is_held_back(order, &taker, asked)
         {
-            true => trading.check_limits(sender, order, stake, asked, size).map(drop),
+            true => trading.check_limits(sender, order, (authority, position), asked, size).map(drop),
             false => Ok(()),
         };
 
@@ -131,11 +134,10 @@ impl Trading<'_> {
             market,
             side,
             reduce_only,
-            location: Location::new(stake, position),
+            location: Location::default(),
         };
         // A large sweep since it got its priority has killed only what rested then. Its own trades may have set that off.
         if self.books.sweeps.any() && self.books.sweeps.killer(&{ rest }).is_some() {
-            rest.location = self.aside().open_stake(rest.stake_id());
             rest.priority = self.books.ticks.rejoin(priority);
             #[cfg(test)]
             {
@@ -150,7 +152,7 @@ impl Trading<'_> {
             }
         }
         if rest.remaining.0 > 0 {
-            let slot = self.rest(rest, level);
+            let slot = self.rest(rest, guesses, has_headroom);
             if let filled @ 1.. = inherited.0 + filled {
                 self.books.annotate(&{ self.books.orders[slot] }, |note| note.add_fill(Size(filled)));
             }
@@ -170,14 +172,15 @@ impl Trading<'_> {
         &mut self,
         sender: SenderId,
         order: &Order,
-        stake: Slot,
+        (authority, position): (Authority, Slot),
         unfilled: Size,
     ) -> Result<(Price, Price, Size), Rejection> {
         self.controls.check_open()?;
         let asked = self.markets[order.market].check_price(order, self.now)?;
-        let price = self.affordable_limit(order, self.books.stakes.slab[stake].position, asked);
+        self.net(order.account);
+        let price = self.affordable_limit(order, position, asked);
         loop {
-            match self.check_limits(sender, order, stake, price, unfilled) {
+            match self.check_limits(sender, order, (authority, position), price, unfilled) {
                 Err(rejection) if self.make_room(sender, order.account, rejection) => {}
                 result => return result.map(|size| (asked, price, size)),
             }
@@ -267,20 +270,19 @@ impl Trading<'_> {
             || rejection == Rejection::TooManyOrders && self.release_overdue_in(Scope::of_sender(sender))
     }
 
-    /// The checks that overdue orders can make fail, and never pass.
+    /// The checks that overdue orders can make fail, and never pass. The account must be [netted](Self::net).
     #[inline]
     pub(super) fn check_limits(
         &mut self,
         sender: SenderId,
         order: &Order,
-        stake: Slot,
+        (authority, position): (Authority, Slot),
         price: Price,
         unfilled: Size,
     ) -> Result<Size, Rejection> {
-        let Stake { position, is_limited, .. } = self.books.stakes.slab[stake];
         let size = self.check_size(sender, order, position, unfilled)?;
-        if is_limited {
-            self.check_grant_limits(sender, order, position, price, size)?;
+        if authority.is_limited {
+            self.check_grant_limits(sender, order, price, size)?;
         }
         let order = self.checked(order);
         let margin = self.accounts.check_margin(self.markets, &order, position, price, size);

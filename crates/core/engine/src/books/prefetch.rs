@@ -1,7 +1,8 @@
 //! What is loaded for an order, a cancel and a sweep at each stage of the [pipeline](crate::pipeline).
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{AccountId, MarketId, Order, SenderId};
+use tidewater_types::cache::prefetch_all;
+use tidewater_types::{AccountId, MarketId, Order, SenderId, TimeInForce};
 
 use super::levels::{LevelId, level_id};
 use super::order::{OrderId, Resting, order_id};
@@ -26,8 +27,10 @@ pub struct Notes {
     pub hash: u32,
     /// The account must be appraised.
     is_stale: bool,
-    /// How many steps have been taken to load a stake that is new, or whose authority must be checked again.
-    grant_steps: u8,
+    /// It will most likely need its stake.
+    is_netted: bool,
+    /// Its sender's authority must be looked up.
+    has_grant: bool,
 }
 
 impl Default for Notes {
@@ -38,7 +41,8 @@ impl Default for Notes {
             level: Sighting::NONE,
             is_stale: false,
             hash: 0,
-            grant_steps: 0,
+            is_netted: false,
+            has_grant: false,
         }
     }
 }
@@ -48,14 +52,16 @@ impl Default for Notes {
 pub struct Guesses {
     pub stake: Slot,
     pub level: Slot,
+    /// Of its name, or 0.
+    pub hash: u32,
 }
 
 impl Guesses {
-    pub const NONE: Self = Self { stake: NONE, level: NONE };
+    pub const NONE: Self = Self { stake: NONE, level: NONE, hash: 0 };
 
     #[inline(always)]
     pub fn of(notes: &Notes) -> Self {
-        Self { stake: notes.stake.slot, level: notes.level.slot }
+        Self { stake: notes.stake.slot, level: notes.level.slot, hash: notes.hash }
     }
 }
 
@@ -69,6 +75,7 @@ pub struct Placing {
     /// Of its name.
     hash: u32,
     may_rest: bool,
+    may_take: bool,
     /// About how many orders will rest before it.
     ahead: usize,
 }
@@ -88,6 +95,7 @@ impl Placing {
             level: level_id(market, side, price),
             hash,
             may_rest: may_rest(order),
+            may_take: order.time_in_force != TimeInForce::PostOnly,
             ahead,
         }
     }
@@ -99,17 +107,21 @@ impl Books {
     pub(super) fn prefetch_removal(&self, accounts: &Accounts, order: &Resting, step: usize) -> bool {
         if step == 0 {
             self.levels.prefetch_removal(order);
-            self.stakes.slab.prefetch_row(order.stake());
             self.stakes.prefetch_counts(order.account, order.sender);
-            accounts.positions().prefetch_row(order.position());
-            accounts.prefetch_margin(order.account);
+            if let Some(basket) = order.basket() {
+                self.stakes.baskets.prefetch_row(basket);
+            } else if let Some(position) = order.position() {
+                self.stakes.slab.prefetch_row(order.stake());
+                accounts.positions().prefetch_row(position);
+                accounts.prefetch_margin(order.account);
+            }
             if order.is_noted() {
                 self.notes.prefetch_index(self.notes.hash(order.name()));
             }
         } else if order.location.cell.is_linked()
             && let Some(stake) = self.stakes.slab.get(order.stake())
         {
-            stake.orders.prefetch(order.location.cell);
+            stake.prefetch(order.location.cell);
         }
         order.location.cell.is_linked()
     }
@@ -137,13 +149,6 @@ pub struct Loader<'a> {
 }
 
 impl Loader<'_> {
-    #[inline(always)]
-    fn prefetch_position(self, stake: Slot) {
-        if let Some(stake) = self.books.stakes.slab.get(stake) {
-            self.accounts.positions().prefetch_row(stake.position);
-        }
-    }
-
     /// For the order that a cancel or a replace names. Stage 2 says whether stage 3 has anything to load.
     #[inline(always)]
     pub fn prefetch_cancel(
@@ -185,92 +190,99 @@ impl Loader<'_> {
         true
     }
 
+    /// Says whether [`prefetch_unusual`](Self::prefetch_unusual) has anything to load in this stage, which it has not before stage 1.
     #[inline(always)]
     pub fn prefetch_order(
         self,
         order @ &Placing { account, sender, market, .. }: &Placing,
         stage: usize,
-        Notes { stake, level, is_stale, grant_steps, .. }: &mut Notes,
-    ) {
+        Notes { level, is_stale, is_netted, has_grant, .. }: &mut Notes,
+    ) -> bool {
         let Books { stakes, levels, orders, .. } = self.books;
         match stage {
             0 => {
-                stake.hash = look_up(&stakes.slab, (account, sender, market));
                 if order.may_rest {
                     level.hash = look_up(&levels.slab, order.level);
                 }
                 stakes.prefetch_counts(account, sender);
-                return self.accounts.prefetch_margin(account);
+                self.accounts.prefetch_margin(account);
+                self.access.grants().prefetch_unrestricted(account);
             }
             1 => {
-                stake.slot = guess(&stakes.slab, stake.hash);
+                stakes.baskets.prefetch_row(stakes.basket_slot(account));
                 level.slot = if order.may_rest { guess(&levels.slab, level.hash) } else { NONE };
                 *is_stale = self.accounts.is_stale(self.markets, account);
-                *grant_steps = (stake.slot == NONE).into();
+                *is_netted = stakes.is_netting(account) & order.may_rest;
+                *has_grant = !self.access.grants().is_surely_unrestricted(account, sender);
             }
-            2 => {
-                if let Some(stake) = stakes.slab.get(stake.slot) {
-                    self.accounts.positions().prefetch_row(stake.position);
-                    stake.orders.prefetch_insertion();
-                    let oldest = self.access.grants().versions.oldest_that_holds(account);
-                    *grant_steps = (!stake.is_authorised_at(oldest)).into();
-                }
-            }
-            _ => {
-                if order.may_rest {
-                    orders.prefetch_insertion_at(order.hash);
-                    orders.prefetch_free(order.ahead);
-                }
+            2 if order.may_rest => {
+                orders.prefetch_insertion_at(order.hash);
+                orders.prefetch_free(order.ahead);
                 self.markets.prefetch(market);
                 levels.prefetch_sides(market);
-                if let Some(level) = levels.slab.get(level.slot) {
-                    levels.queues.prefetch_end(level.orders);
+                stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_insertion());
+                levels.slab.get(level.slot).inspect(|level| levels.queues.prefetch_end(level.orders));
+            }
+            _ => {}
+        }
+        *is_stale | *is_netted | *has_grant | order.may_take
+    }
+
+    /// Follows [`prefetch_order`](Self::prefetch_order) in stages 1 to 3.
+    #[inline(never)]
+    pub fn prefetch_unusual(self, order: &Placing, stage: usize, notes: &mut Notes) {
+        let (&Placing { account, sender, market, .. }, Books { stakes, .. }) = (order, self.books);
+        if notes.is_stale {
+            self.accounts.prefetch_appraisal(account, stage);
+        }
+        if order.may_take && stage < 3 {
+            self.accounts.prefetch_position(account, market, stage - 1);
+        }
+        if notes.has_grant {
+            self.prefetch_grant(order, stage);
+        }
+        let (id, stake) = ((account, sender, market), &mut notes.stake);
+        match stage {
+            _ if !notes.is_netted => {}
+            1 => stake.hash = look_up(&stakes.slab, id),
+            2 => {
+                stake.slot = guess(&stakes.slab, stake.hash);
+                if stake.slot == NONE {
+                    stakes.prefetch_opening(self.accounts, id, 0);
+                }
+            }
+            _ => match stakes.slab.get(stake.slot) {
+                Some(stake) => {
+                    self.accounts.positions().prefetch_row(stake.position);
+                    stake.prefetch_insertion();
+                }
+                None => stakes.prefetch_opening(self.accounts, id, 1),
+            },
+        }
+    }
+
+    /// With what its limits are checked against.
+    #[inline(always)]
+    fn prefetch_grant(self, &Placing { account, sender, market, .. }: &Placing, stage: usize) {
+        let (grants, positions) = (&self.access.grants().table, self.accounts.positions());
+        match stage {
+            1 => self.prefetch_grant_of(sender, account, 1),
+            2 if guess(grants, grants.hash((account, sender))) != NONE => {
+                _ = look_up(positions, (account, market))
+            }
+            2 => {}
+            _ => {
+                let grant = grants.guess(grants.hash((account, sender))).and_then(|slot| grants.get(slot));
+                if let Some(limits) = grant.and_then(|it| it.terms.as_ref()?.limits.as_deref()) {
+                    prefetch_all(limits);
+                    guess(positions, positions.hash((account, market)));
+                    self.books.stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_all());
                 }
             }
         }
-        if *is_stale {
-            self.accounts.prefetch_appraisal(account, stage);
-        }
-        if *grant_steps > 0 {
-            self.prefetch_grant(order, *grant_steps);
-            *grant_steps += 1;
-        }
     }
 
-    /// Loads what is read for a stake that is new, or whose authority must be checked again.
-    #[inline(never)]
-    fn prefetch_grant(self, &Placing { account, sender, market, .. }: &Placing, step: u8) {
-        let grants = self.access.grants();
-        if step <= 2 {
-            self.prefetch_grant_of(sender, account, usize::from(step) - 1);
-            self.books.stakes.prefetch_opening(
-                self.accounts,
-                (account, sender, market),
-                usize::from(step) - 1,
-            );
-        } else if !grants.is_surely_unrestricted(account, sender) {
-            guess(&grants.table, grants.table.hash((account, sender)));
-        }
-    }
-
-    /// All that an order reads if it was cancelled first.
-    #[inline(always)]
-    pub fn prefetch_authority(
-        self,
-        sender: SenderId,
-        order: &Order,
-        stage: usize,
-        Notes { stake, .. }: &mut Notes,
-    ) {
-        match stage {
-            0 => stake.hash = look_up(&self.books.stakes.slab, (order.account, sender, order.market)),
-            1 => stake.slot = guess(&self.books.stakes.slab, stake.hash),
-            2 => self.prefetch_position(stake.slot),
-            _ => {}
-        }
-    }
-
-    /// Starts loading what a check of authority reads if it has no stake to go by, in steps 0 and 1.
+    /// Starts loading what a check of authority reads, in steps 0 and 1.
     #[inline(always)]
     pub fn prefetch_grant_of(self, sender: SenderId, account: AccountId, step: usize) {
         let grants = self.access.grants();
@@ -283,7 +295,7 @@ impl Loader<'_> {
     }
 }
 
-/// An order that a snapshot puts back.
+/// An order that a snapshot puts back, or that is being netted.
 impl Prefetch<Trading<'_>> for Resting {
     type Notes = Notes;
 
@@ -310,7 +322,7 @@ impl Prefetch<Trading<'_>> for Resting {
                     guess(&trading.books.levels.slab, level.hash),
                 );
             }
-            2 => _ = trading.books.stakes.slab.get(stake.slot).inspect(|it| it.orders.prefetch_insertion()),
+            2 => _ = trading.books.stakes.slab.get(stake.slot).inspect(|it| it.prefetch_insertion()),
             _ => {
                 trading.books.orders.prefetch_insertion(self.id());
                 if let Some(level) = trading.books.levels.slab.get(level.slot) {
@@ -349,7 +361,10 @@ impl Prefetch<Trading<'_>> for (StakeId, Slot) {
             look_up(&books.stakes.slab, id);
             accounts.prefetch_margin(account);
         } else if stage == 2 {
-            accounts.positions().prefetch_row(books.stakes.slab[slot].position);
+            match &books.stakes.slab[slot] {
+                stake if stake.is_of_basket() => _ = look_up(&books.stakes.baskets, account),
+                stake => accounts.positions().prefetch_row(stake.position),
+            }
         }
     }
 }

@@ -74,11 +74,11 @@ impl Trading<'_> {
             for run in group.chunks(RESTORED_AT_ONCE) {
                 let orders: Vec<Resting> = run.iter().map(|&(.., &order)| order).collect();
                 pipeline(self, &orders, |trading, _, &order, notes| {
-                    let location = trading.open_stake(order.stake_id());
-                    if sweep != ALIVE && trading.books.stakes.slab[location.stake].len() == 0 {
-                        stakes.push(location.stake);
+                    let slot = trading.rest(order, Guesses::of(notes), false);
+                    let stake = trading.books.orders[slot].stake();
+                    if sweep != ALIVE && trading.books.stakes.slab[stake].netted() == 1 {
+                        stakes.push(stake);
                     }
-                    trading.rest(Resting { location, ..order }, Guesses::of(notes).level);
                 });
             }
             stakes.into_iter().for_each(|stake| self.kill(stake, sweep));

@@ -2,13 +2,17 @@
 //!
 //! It keeps their sums, so a sweep ends them all and frees their margin without reading any. The stake is then *dead*. It
 //! keeps its orders until they are cleared, and the sender's next order opens another.
+//!
+//! A [basket](super::basket) has a stake too, in [`ALL_MARKETS`], by which it is found, killed and cleared like any other.
 
 use tidewater_types::{AccountId, MarketId, SenderId, Side, Size};
 
+use super::basket::Basket;
 use super::order::Resting;
 use super::scope_index::ScopeIndex;
 use crate::accounts::Accounts;
 use crate::limits::{MAX_OPEN_ORDERS, MAX_POSITION_LOTS, sized};
+use crate::markets::Markets;
 use crate::scope::Scope;
 use crate::store::{Bag, Cell, Keyed, NONE, Slab, Slot, Table, prefetch};
 
@@ -18,7 +22,9 @@ const LOOSEST_BAG: usize = sized(64, 4);
 const LOT_BITS: u32 = (4 * MAX_POSITION_LOTS).ilog2() + 1;
 const _: () = assert!((MAX_OPEN_ORDERS as u64) < 1 << (u64::BITS - LOT_BITS));
 
-const DEAD: u64 = 1 << 63;
+/// The market of a basket's stake.
+pub const ALL_MARKETS: MarketId = MarketId(u16::MAX);
+const ALIVE: u64 = u64::MAX;
 
 #[derive(Clone)]
 #[repr(align(64))]
@@ -26,18 +32,15 @@ pub struct Stake {
     pub account: AccountId,
     pub sender: SenderId,
     pub market: MarketId,
-    /// Whether the sender's grant has limits, once it is authorised.
-    pub is_limited: bool,
     /// In the scope index.
     pub is_listed: bool,
-    /// The account's position in this market. That of an empty or dead stake may since have been dropped.
+    /// The account's position in this market, or else its basket. That of an empty or dead stake may since have been dropped.
     pub position: Slot,
-    /// The version of the grants at which the sender was last seen to have authority here. Once it is dead, [`DEAD`] and
-    /// the number of its sweep.
-    since: u64,
+    /// The number of the sweep that killed it, or [`ALIVE`].
+    sweep: u64,
     /// By side: the number of orders, above their lots.
     sums: [u64; 2],
-    pub orders: Bag,
+    orders: Bag,
 }
 
 const _: () = assert!(size_of::<Option<Stake>>() == 64);
@@ -55,13 +58,19 @@ impl Keyed for Stake {
 
 impl Stake {
     #[inline(always)]
-    pub fn len(&self) -> u32 {
+    pub fn is_of_basket(&self) -> bool {
+        self.market == ALL_MARKETS
+    }
+
+    /// Without those of a basket.
+    #[inline(always)]
+    pub fn netted(&self) -> u32 {
         ((self.sums[0] >> LOT_BITS) + (self.sums[1] >> LOT_BITS)) as u32
     }
 
     #[inline(always)]
     fn is_loose(&self) -> bool {
-        self.orders.capacity() > LOOSEST_BAG * (self.len() as usize + 1)
+        self.orders.capacity() > LOOSEST_BAG * (self.netted() as usize + 1)
     }
 
     pub fn lots(&self, side: Side) -> i64 {
@@ -71,23 +80,35 @@ impl Stake {
     /// The number of the sweep that killed it.
     #[inline(always)]
     pub fn swept_by(&self) -> Option<u64> {
-        self.since.checked_sub(DEAD)
+        self.is_dead().then_some(self.sweep)
     }
 
     #[inline(always)]
     fn is_dead(&self) -> bool {
-        self.since >= DEAD
+        self.sweep != ALIVE
+    }
+
+    /// For a walk over its netted orders from this cell on, or the removal of that one.
+    #[inline(always)]
+    pub fn prefetch(&self, cell: Cell) {
+        self.orders.prefetch(cell);
     }
 
     #[inline(always)]
-    pub fn is_authorised_at(&self, version: u64) -> bool {
-        self.since >= version && !self.is_dead()
+    pub fn prefetch_insertion(&self) {
+        self.orders.prefetch_insertion();
     }
+}
 
-    pub fn authorise(&mut self, version: u64, is_limited: bool) {
-        assert!(!self.is_dead(), "a dead stake is never found");
-        (self.since, self.is_limited) = (version, is_limited);
-    }
+/// Of one account.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// That are not dead.
+    orders: u32,
+    /// It has no other that is alive.
+    basket: Slot,
+    /// Its last order was netted. This only guides prefetching.
+    is_netting: bool,
 }
 
 #[derive(Default)]
@@ -95,15 +116,17 @@ pub struct Stakes {
     /// The dead are not found by their ids.
     pub slab: Slab<Stake>,
     pub scopes: ScopeIndex,
+    /// Likewise.
+    pub baskets: Slab<Basket>,
+    by_account: Vec<Tally>,
     /// How many orders each has that are not dead.
-    by_account: Vec<u32>,
     by_sender: Vec<u32>,
 }
 
 impl Stakes {
     pub fn grow(&mut self, senders: usize, accounts: usize) {
         self.by_sender.resize(senders, 0);
-        self.by_account.resize(accounts, 0);
+        self.by_account.resize(accounts, Tally::default());
         self.scopes.grow(senders, accounts);
     }
 
@@ -117,10 +140,9 @@ impl Stakes {
             account,
             sender,
             market,
-            is_limited: false,
             is_listed: false,
             position: NONE,
-            since: 0,
+            sweep: ALIVE,
             sums: [0; 2],
             orders: Bag::default(),
         })
@@ -128,7 +150,57 @@ impl Stakes {
 
     #[inline(always)]
     pub fn orders_on(&self, account: AccountId) -> u32 {
-        self.by_account[account.0 as usize]
+        self.by_account[account.0 as usize].orders
+    }
+
+    /// `NONE` if the account has none, or does not exist.
+    #[inline(always)]
+    pub fn basket_slot(&self, account: AccountId) -> Slot {
+        self.by_account.get(account.0 as usize).map_or(NONE, |it| it.basket)
+    }
+
+    #[inline(always)]
+    pub fn basket_of(&self, account: AccountId) -> Option<&Basket> {
+        self.baskets.get(self.basket_slot(account))
+    }
+
+    #[inline(always)]
+    pub fn basket_of_mut(&mut self, account: AccountId) -> Option<&mut Basket> {
+        let slot = self.basket_slot(account);
+        (slot != NONE).then(|| &mut self.baskets[slot])
+    }
+
+    /// Whether the account's next order will most likely need its stake.
+    #[inline(always)]
+    pub fn is_netting(&self, account: AccountId) -> bool {
+        self.by_account.get(account.0 as usize).is_some_and(|it| it.is_netting)
+    }
+
+    /// It takes the place of the account's last one, which must be empty.
+    pub fn open_basket(&mut self, account: AccountId, sender: SenderId, markets: &Markets) -> Slot {
+        self.basket_of(account).map(|old| old.stake).into_iter().for_each(|stake| self.close(stake));
+        let stake = self.open((account, sender, ALL_MARKETS));
+        let basket = self.baskets.insert(Basket::new(account, sender, stake, markets));
+        (self.slab[stake].position, self.by_account[account.0 as usize].basket) = (basket, basket);
+        self.scopes.insert(&mut self.slab[stake], stake);
+        basket
+    }
+
+    #[inline]
+    fn basket_in(&self, stake: &Stake) -> Option<&Basket> {
+        stake.is_of_basket().then(|| &self.baskets[stake.position])
+    }
+
+    /// How many orders it has.
+    #[inline]
+    pub fn len_of(&self, stake: &Stake) -> u32 {
+        self.basket_in(stake).map_or(stake.netted(), |basket| basket.orders.len())
+    }
+
+    /// In an order that differs between replicas.
+    pub fn orders_in<'a>(&'a self, stake: &'a Stake) -> impl Iterator<Item = Slot> {
+        let unnetted = self.basket_in(stake).into_iter().flat_map(|basket| basket.orders.iter());
+        stake.orders.iter().chain(unnetted.map(|it| it.slot))
     }
 
     #[inline(always)]
@@ -142,10 +214,17 @@ impl Stakes {
         sent.min(account.map_or(u32::MAX, |account| self.orders_on(account)))
     }
 
+    /// For an order that has joined a stake or a basket.
+    #[inline(always)]
+    pub fn count(&mut self, order: &Resting, is_netted: bool) {
+        let tally = &mut self.by_account[order.account.0 as usize];
+        (tally.orders, tally.is_netting) = (tally.orders + 1, is_netted);
+        self.by_sender[order.sender.0 as usize] += 1;
+    }
+
     #[inline(always)]
     pub fn add(&mut self, at: Slot, order: &Resting, slot: Slot) -> Cell {
-        self.by_account[order.account.0 as usize] += 1;
-        self.by_sender[order.sender.0 as usize] += 1;
+        self.count(order, true);
         let stake = &mut self.slab[at];
         assert!(!stake.is_dead(), "no order joins the dead");
         stake.sums[order.side as usize] += 1 << LOT_BITS | u64::from(order.remaining.0);
@@ -158,9 +237,9 @@ impl Stakes {
     /// For an order that is alive, and has just left. True if its stake must then be [tightened](Self::tighten).
     #[inline(always)]
     pub fn remove(&mut self, order: &Resting) -> bool {
-        self.by_account[order.account.0 as usize] -= 1;
+        self.by_account[order.account.0 as usize].orders -= 1;
         self.by_sender[order.sender.0 as usize] -= 1;
-        self.take_out(order).is_loose()
+        self.take_out(order).is_some_and(|stake| stake.is_loose())
     }
 
     /// Makes the bag of the stake in this slot anew, if there is one and it is loose.
@@ -177,44 +256,75 @@ impl Stakes {
     /// A dead stake goes with its last order.
     #[inline(always)]
     pub fn remove_dead(&mut self, order: &Resting) {
-        if self.take_out(order).len() == 0 {
+        self.take_out(order);
+        if self.len_of(&self.slab[order.stake()]) == 0 {
             self.close(order.stake());
         }
     }
 
+    /// Returns its stake, if it was netted.
     #[inline(always)]
-    fn take_out(&mut self, order: &Resting) -> &mut Stake {
+    fn take_out(&mut self, order: &Resting) -> Option<&mut Stake> {
+        if let Some(basket) = order.basket() {
+            self.baskets[basket].orders.remove(order.location.cell);
+            return None;
+        }
         let stake = &mut self.slab[order.stake()];
         stake.sums[order.side as usize] -= 1 << LOT_BITS | u64::from(order.remaining.0);
         stake.orders.remove(order.location.cell);
-        stake
+        Some(stake)
     }
 
     pub fn shrink(&mut self, order: &Resting, by: Size) {
-        self.slab[order.stake()].sums[order.side as usize] -= u64::from(by.0);
+        match order.basket() {
+            Some(basket) => self.baskets[basket].orders.get_mut(order.location.cell).shrink(by),
+            None => self.slab[order.stake()].sums[order.side as usize] -= u64::from(by.0),
+        }
     }
 
     pub fn kill(&mut self, slot: Slot, sweep: u64) -> &Stake {
-        let stake = &mut self.slab[slot];
-        stake.since = DEAD + sweep;
-        self.by_account[stake.account.0 as usize] -= stake.len();
-        self.by_sender[stake.sender.0 as usize] -= stake.len();
-        self.slab.hide(slot);
+        let stake = &self.slab[slot];
+        let orders = self.len_of(stake);
+        self.by_account[stake.account.0 as usize].orders -= orders;
+        self.by_sender[stake.sender.0 as usize] -= orders;
+        self.hide(slot);
+        self.slab[slot].sweep = sweep;
         &self.slab[slot]
+    }
+
+    /// The sender's next order will open another.
+    fn hide(&mut self, slot: Slot) {
+        self.slab.hide(slot);
+        let stake = &self.slab[slot];
+        if stake.is_of_basket() {
+            self.baskets.hide(stake.position);
+            self.baskets[stake.position].is_dead = true;
+            self.by_account[stake.account.0 as usize].basket = NONE;
+        }
     }
 
     fn close(&mut self, slot: Slot) {
         self.scopes.remove(&mut self.slab, slot);
         if !self.slab[slot].is_dead() {
-            self.slab.hide(slot);
+            self.hide(slot);
         }
-        self.slab.remove_hidden(slot);
+        let stake = self.slab.remove_hidden(slot);
+        if stake.is_of_basket() {
+            self.baskets.remove_hidden(stake.position);
+        }
+    }
+
+    /// These stakes, whose cache misses overlap with one another and with those of their baskets.
+    pub fn load_each(&self, slots: &[Slot]) -> impl Iterator<Item = (Slot, &Stake)> {
+        let of_baskets = self.slab.load_each(slots).filter(|(_, stake)| stake.is_of_basket());
+        of_baskets.for_each(|(_, stake)| self.baskets.prefetch_row(stake.position));
+        slots.iter().map(|&slot| (slot, &self.slab[slot]))
     }
 
     /// Drops those of these stakes that have no orders.
     pub fn drop_idle(&mut self, slots: impl Iterator<Item = Slot>) {
-        let idle: Vec<Slot> =
-            slots.filter(|&slot| self.slab.get(slot).is_some_and(|stake| stake.len() == 0)).collect();
+        let used = Vec::from_iter(slots.filter(|&slot| self.slab.get(slot).is_some()));
+        let idle = Vec::from_iter(self.load_each(&used).filter(|it| self.len_of(it.1) == 0).map(|it| it.0));
         self.prefetch_closing(&idle);
         idle.into_iter().for_each(|slot| self.close(slot));
     }
@@ -230,24 +340,30 @@ impl Stakes {
     /// The stakes in `scope` that have live orders, in no order. The others leave the scope index, so each is passed once.
     pub fn in_scope(&mut self, scope: Scope) -> Vec<(StakeId, Slot)> {
         let (mut found, mut others) = (Vec::new(), Vec::new());
-        for (slot, stake) in self.slab.load_each(&self.scopes.in_scope(&self.slab, scope)) {
-            if stake.is_dead() || stake.len() == 0 {
+        let listed = self.scopes.in_scope(&self.slab, scope);
+        for (slot, stake) in self.load_each(&listed) {
+            if stake.is_dead() || self.len_of(stake) == 0 {
                 others.push(slot)
             } else {
                 found.push((stake.id(), slot))
             }
         }
-        others.into_iter().rev().for_each(|slot| self.scopes.remove(&mut self.slab, slot));
+        for slot in others.into_iter().rev() {
+            // An order that joins a basket does not look whether its stake is listed.
+            match &self.slab[slot] {
+                stake if stake.is_of_basket() && !stake.is_dead() => self.close(slot),
+                _ => self.scopes.remove(&mut self.slab, slot),
+            }
+        }
         found
     }
 
     /// The account's stakes that have live orders, in no order.
     pub fn of_account(&self, account: AccountId) -> Vec<&Stake> {
         let slots = self.scopes.of_account(account);
-        self.slab
-            .load_each(&slots)
+        self.load_each(&slots)
             .map(|(_, stake)| stake)
-            .filter(|it| !it.is_dead() && it.len() > 0)
+            .filter(|it| !it.is_dead() && self.len_of(it) > 0)
             .collect()
     }
 

@@ -13,11 +13,11 @@ use tidewater_types::block::Removal;
 
 pub use self::passing::{Book, Place, place};
 pub use self::pending::Sweeps;
-use super::{Books, Trading};
+use super::{Books, Resting, Trading};
 use crate::limits::ORDERS_PER_SEARCH_STEP;
 use crate::pipeline::pipeline;
 use crate::scope::Scope;
-use crate::store::{Keyed, Slot};
+use crate::store::{Keyed, Slot, pair};
 
 impl Trading<'_> {
     /// Ends the orders and the stops in `scope`, and returns how many were alive.
@@ -36,21 +36,21 @@ impl Trading<'_> {
         }
         // For the orders among which those in the scope must be picked out.
         self.block.meter.steps += if scope.is_whole() { 0 } else { most / ORDERS_PER_SEARCH_STEP };
-        let mut stakes = self.books.stakes.in_scope(scope);
+        let mut stakes = self.stakes_in(scope);
         let spared = stakes.iter().take_while(|_| cause.spares_exits() && !self.books.exits.is_empty());
         let exits = Vec::from_iter(spared.flat_map(|&(id, _)| self.books.exits_of(id)));
-        let all: u32 = stakes.iter().map(|&(_, slot)| self.books.stakes.slab[slot].len()).sum();
+        let all: u32 = stakes.iter().map(|&(_, slot)| self.books.len_of_stake(slot)).sum();
         let orders = all - exits.len() as u32;
         if orders > self.books.pace.small_sweep {
             let sweep = self.books.sweeps.begin(scope, cause, self.books.ticks.cut(), orders);
             self.block.record(&self.books.sweeps.record(sweep));
             self.sparing(&exits, |trading| {
-                stakes.retain(|&(_, slot)| exits.is_empty() || trading.books.stakes.slab[slot].len() > 0);
+                stakes.retain(|&(_, slot)| exits.is_empty() || trading.books.len_of_stake(slot) > 0);
                 pipeline(trading, &stakes, |trading, _, &(_, stake), _| trading.kill(stake, sweep));
             });
         } else {
-            stakes.sort_unstable_by_key(|&(id, _)| id);
-            let mut slots = self.books.orders_by_key(&Vec::from_iter(stakes.iter().map(|it| it.1)));
+            let mut slots = self.books.orders_in(&Vec::from_iter(stakes.iter().map(|it| it.1)));
+            self.books.sort_for_removal(&mut slots);
             slots.retain(|&slot| exits.is_empty() || !self.books.is_exit(&self.books.orders[slot]));
             self.remove_rows(&slots, cause);
         }
@@ -60,7 +60,7 @@ impl Trading<'_> {
     /// Gives a stake to the sweep with this number.
     pub(super) fn kill(&mut self, slot: Slot, sweep: u64) {
         let stake = self.books.stakes.kill(slot, sweep);
-        for side in [Side::Buy, Side::Sell] {
+        for side in [Side::Buy, Side::Sell].into_iter().filter(|_| !stake.is_of_basket()) {
             self.accounts.expose(self.markets, stake.position, side, -stake.lots(side));
             self.books.reduce_only.kill(stake.id(), side);
         }
@@ -78,18 +78,25 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// The orders of each of these stakes in turn, by key.
-    fn orders_by_key(&self, stakes: &[Slot]) -> Vec<Slot> {
+    fn len_of_stake(&self, slot: Slot) -> u32 {
+        self.stakes.len_of(&self.stakes.slab[slot])
+    }
+
+    /// In no order.
+    fn orders_in(&self, stakes: &[Slot]) -> Vec<Slot> {
         let stakes = || stakes.iter().map(|&slot| &self.stakes.slab[slot]);
-        stakes().for_each(|stake| stake.orders.prefetch(Default::default()));
-        let slots: Vec<Slot> = stakes().flat_map(|stake| stake.orders.iter()).collect();
-        let mut keyed: Vec<_> =
-            self.orders.load_each(&slots).map(|(slot, it)| (it.key.as_u128(), slot)).collect();
-        let mut rest = &mut keyed[..];
-        for stake in stakes() {
-            let its = rest.split_off_mut(..stake.len() as usize).expect("a stake counts its orders");
-            its.sort_unstable_by_key(|&(key, _)| key);
-        }
-        keyed.into_iter().map(|(_, slot)| slot).collect()
+        stakes().for_each(|stake| stake.prefetch(Default::default()));
+        stakes().flat_map(|stake| self.stakes.orders_in(stake)).collect()
+    }
+
+    /// By account, sender, market and key.
+    fn sort_for_removal(&self, slots: &mut Vec<Slot>) {
+        let rank = |(slot, order): (Slot, &Resting)| {
+            let (account, sender, market) = order.stake_id();
+            ((pair(account.0, sender.0), market, order.key.as_u128()), slot)
+        };
+        let mut ranked = Vec::from_iter(self.orders.load_each(slots).map(rank));
+        ranked.sort_unstable_by_key(|&(rank, _)| rank);
+        *slots = ranked.into_iter().map(|(_, slot)| slot).collect();
     }
 }

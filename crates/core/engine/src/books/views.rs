@@ -1,7 +1,7 @@
 //! What others may see of the books. Orders that have ended show nowhere here.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::iter;
 
 use tidewater_types::block::OrderRef;
@@ -11,10 +11,11 @@ use tidewater_types::{AccountId, Side};
 
 use super::Books;
 use super::levels::Level;
+use super::netting::OpenLots;
 use super::order::Resting;
 use super::stakes::Stake;
 use crate::access::Access;
-use crate::accounts::{Accounts, Position};
+use crate::accounts::Accounts;
 use crate::markets::Markets;
 use crate::store::{Keyed, Slot};
 
@@ -61,48 +62,48 @@ impl Books {
 
     /// Of one sender's stakes. Only those that are taken are sorted.
     fn by_key_after(&self, stakes: &[&Stake], after: Option<OrderRef>) -> impl Iterator<Item = &Resting> {
-        let slots: Vec<Slot> = stakes.iter().flat_map(|stake| stake.orders.iter()).collect();
+        let slots: Vec<Slot> = stakes.iter().flat_map(|stake| self.stakes.orders_in(stake)).collect();
         let later = self.orders.load_each(&slots).enumerate().filter(|(_, (_, it))| Some(it.name()) > after);
         let mut heap: BinaryHeap<_> = later.map(|(at, (_, it))| Reverse((it.key.as_u128(), at))).collect();
         iter::from_fn(move || heap.pop().map(|Reverse((_, at))| &self.orders[slots[at]]))
     }
 
-    /// The initial margin that the account's overdue orders still hold.
+    /// The initial margin that the account's overdue orders still hold, less what its unnetted ones need.
     pub fn overstated_margin(
         &self,
         (markets, accounts, access): (&Markets, &Accounts, &Access),
         account: AccountId,
     ) -> i128 {
-        let mut exact = BTreeMap::new();
-        for stake in self.overdue_on(access, account) {
-            let slot = stake.position;
-            let (_, position) = exact.entry(stake.market).or_insert((slot, accounts.positions()[slot]));
-            [Side::Buy, Side::Sell]
-                .into_iter()
-                .for_each(|it| position.open_lots[it as usize] -= stake.lots(it));
+        let mut changes = OpenLots::default();
+        if self.stakes.basket_of(account).is_some_and(|basket| !access.is_overdue(account, basket.sender)) {
+            changes.add_unnetted(self, account);
+        }
+        for stake in self.overdue_on(access, account).filter(|stake| !stake.is_of_basket()) {
+            for side in [Side::Buy, Side::Sell] {
+                changes.add(stake.market, side as usize, -stake.lots(side));
+            }
             for exit in self.spared(access, stake) {
-                position.open_lots[exit.side as usize] += i64::from(exit.remaining.0);
+                changes.add(stake.market, exit.side as usize, exit.remaining.0.into());
             }
         }
         for order in self.expired_on(access, account) {
-            let slot = order.position();
-            let (_, position) = exact.entry(order.market).or_insert((slot, accounts.positions()[slot]));
-            position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
+            changes.add(order.market, order.side as usize, -i64::from(order.remaining.0));
         }
-        let initial = |position: &Position| position.cross_initial(&markets[position.market]);
-        exact.values().map(|(slot, exact)| initial(&accounts.positions()[*slot]) - initial(exact)).sum()
+        -changes.added_margin((accounts, markets), account)
     }
 
     pub fn count_open(&self, access: &Access, account: AccountId) -> u32 {
-        let ended =
-            self.overdue_on(access, account).map(|it| it.len() - self.spared(access, it).count() as u32);
+        let ended = self
+            .overdue_on(access, account)
+            .map(|it| self.stakes.len_of(it) - self.spared(access, it).count() as u32);
         self.stakes.orders_on(account) - ended.sum::<u32>() - self.expired_on(access, account).count() as u32
     }
 
     /// Those that only their own expiries have ended.
     fn expired_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Resting> {
         let stakes = if self.expiries.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
-        let orders = stakes.into_iter().flat_map(|stake| stake.orders.iter()).map(|slot| &self.orders[slot]);
+        let orders =
+            stakes.into_iter().flat_map(|stake| self.stakes.orders_in(stake)).map(|slot| &self.orders[slot]);
         orders.filter(|it| self.expiries.is_overdue(it) && !self.is_ended(access, it))
     }
 

@@ -13,10 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{HolderId, UnixMillis};
 
-use crate::limits::sized;
-
-const FEW_HOLDERS: usize = sized(16, 1);
-
 /// Derived from the rows that hold the times.
 pub struct Timers<Id> {
     by_holder: BTreeMap<HolderId, BTreeSet<(UnixMillis, Id)>>,
@@ -41,19 +37,12 @@ impl<Id: Copy + Ord> Timers<Id> {
         self.change(holder, |timers| timers.remove(&(at, id)));
     }
 
-    /// Returns the time before.
-    pub fn advance(&mut self, now: UnixMillis) -> UnixMillis {
+    pub fn advance(&mut self, now: UnixMillis) {
         while let Some(&(_, holder)) = self.upcoming.first().filter(|(at, _)| *at < now) {
             self.upcoming.pop_first();
             self.due.insert(holder);
         }
-        std::mem::replace(&mut self.now, now)
-    }
-
-    /// The timers from `first` on that are due. `None` if too many holders would have to be read for that.
-    pub fn passed_since(&self, first: (UnixMillis, Id)) -> Option<impl Iterator<Item = Id>> {
-        let its = move |holder| self.by_holder[holder].range(first..).take_while(|it| it.0 < self.now);
-        (self.due.len() <= FEW_HOLDERS).then(|| self.due.iter().flat_map(its).map(|it| it.1))
+        self.now = now;
     }
 
     /// A timer is due if its time is before this.

@@ -37,6 +37,7 @@ impl Engine {
             return Err(Rejection::Superseded);
         }
         self.trading().release_overdue_in(Scope::of_account(account));
+        self.trading().net(account);
         let position = self.accounts.position_in(account, market);
         let has_margin = position.is_isolated && self.accounts.funds(position.pool()) != 0;
         let has_stop = || self.books.has_stop(account, market, self.clock.now());

@@ -78,6 +78,7 @@ impl Engine {
         in_range(amount.0 > 0)?;
         let wanted = self.accounts.spare(&self.markets, pool, amount.0)?;
         self.ledger().pay_all_funding(pool);
+        self.trading().net(account);
         let most = loop {
             let free = self.accounts.standing(&self.markets, pool).free();
             // Overdue timers are fired only if their orders' margin is in the way.

@@ -80,9 +80,18 @@ impl Item {
     }
 
     #[inline(always)]
-    fn load_order(&mut self, engine: &Engine, stage: usize, ahead: usize) {
-        let order = Placing::new(self.plain.sender(), &self.plain.order(), self.notes.hash, ahead);
-        engine.loader().prefetch_order(&order, stage, &mut self.notes);
+    fn placing(&self, ahead: usize) -> Placing {
+        Placing::new(self.plain.sender(), &self.plain.order(), self.notes.hash, ahead)
+    }
+
+    #[inline(always)]
+    fn load_order(&mut self, engine: &Engine, stage: usize, ahead: usize) -> bool {
+        engine.loader().prefetch_order(&self.placing(ahead), stage, &mut self.notes)
+    }
+
+    #[inline(always)]
+    fn load_unusual(&mut self, engine: &Engine, stage: usize) {
+        engine.loader().prefetch_unusual(&self.placing(0), stage, &mut self.notes);
     }
 }
 
@@ -115,18 +124,22 @@ impl Listed {
         self.len = self.len.wrapping_add(is_in.into());
     }
 
+    /// Unlike an iterator's, this loop is always inlined.
     #[inline(always)]
-    fn iter(&self) -> impl Iterator<Item = usize> {
-        self.places[..self.len].iter().map(|&at| usize::from(at) % MOST_IN_PIECE)
+    fn each<R>(&self, mut load: impl FnMut(usize) -> R) {
+        for &at in &self.places[..self.len] {
+            load(usize::from(at) % MOST_IN_PIECE);
+        }
     }
 
     /// Those for which `load` says that it has more to do.
     #[inline(always)]
     fn filter(&self, mut load: impl FnMut(usize) -> bool) -> Self {
         let mut rest = Self::EMPTY;
-        for at in self.iter() {
-            rest.push_if(load(at), at);
-        }
+        self.each(
+            #[inline(always)]
+            |at| rest.push_if(load(at), at),
+        );
         rest
     }
 }
@@ -183,24 +196,57 @@ impl Piece {
             placing.push_if(item.is_post_only(), at);
         }
 
-        naming.iter().for_each(|at| _ = items[at].load_named(engine, 0));
-        placing.iter().for_each(|at| items[at].load_order(engine, 0, 0));
+        naming.each(
+            #[inline(always)]
+            |at| items[at].load_named(engine, 0),
+        );
+        placing.each(
+            #[inline(always)]
+            |at| items[at].load_order(engine, 0, 0),
+        );
         keys.prefetch_each(items[..len].iter().map(Item::probe));
         load_shares(engine, &items[..len], 0);
 
-        naming.iter().for_each(|at| _ = items[at].load_named(engine, 1));
-        placing.iter().for_each(|at| items[at].load_order(engine, 1, 0));
+        naming.each(
+            #[inline(always)]
+            |at| items[at].load_named(engine, 1),
+        );
+        let unusual = placing.filter(
+            #[inline(always)]
+            |at| items[at].load_order(engine, 1, 0),
+        );
+        unusual.each(
+            #[inline(always)]
+            |at| items[at].load_unusual(engine, 1),
+        );
         load_shares(engine, &items[..len], 1);
 
-        let naming = naming.filter(|at| items[at].load_named(engine, 2));
-        placing.iter().for_each(|at| items[at].load_order(engine, 2, 0));
+        let naming = naming.filter(
+            #[inline(always)]
+            |at| items[at].load_named(engine, 2),
+        );
+        let mut ahead = 0..;
+        placing.each(
+            #[inline(always)]
+            |at| items[at].load_order(engine, 2, ahead.next().unwrap_or(0)),
+        );
+        unusual.each(
+            #[inline(always)]
+            |at| items[at].load_unusual(engine, 2),
+        );
         let stale =
             items[..len].iter().map(Item::probe).filter(|it| it.created + FRESH_MS < engine.clock.now());
         stale.for_each(|probe| keys.prefetch_row(probe));
         load_shares(engine, &items[..len], 2);
 
-        naming.iter().for_each(|at| _ = items[at].load_named(engine, 3));
-        placing.iter().enumerate().for_each(|(ahead, at)| items[at].load_order(engine, 3, ahead));
+        naming.each(
+            #[inline(always)]
+            |at| items[at].load_named(engine, 3),
+        );
+        unusual.each(
+            #[inline(always)]
+            |at| items[at].load_unusual(engine, 3),
+        );
     }
 }
 

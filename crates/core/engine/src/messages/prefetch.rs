@@ -40,13 +40,19 @@ impl Prefetch<Engine> for (Entry, Claim) {
             engine.keys.prefetch_ticket(claim.ticket);
         }
         if claim.is_doomed {
-            return engine.loader().prefetch_authority(entry.sender, order.terms, stage, notes);
+            if stage < 2 {
+                engine.loader().prefetch_grant_of(entry.sender, order.terms.account, stage);
+            }
+            return;
         }
-        engine.loader().prefetch_order(
-            &Placing::new(entry.sender, order.terms, hash_of(order_id(entry.sender, entry.key)), 2 * GAP),
-            stage,
-            notes,
-        );
+        if stage == 0 {
+            *notes = Notes::default();
+            notes.hash = hash_of(order_id(entry.sender, entry.key));
+        }
+        let placing = Placing::new(entry.sender, order.terms, notes.hash, 2 * GAP);
+        if engine.loader().prefetch_order(&placing, stage, notes) && stage > 0 {
+            engine.loader().prefetch_unusual(&placing, stage, notes);
+        }
         if !order.is_post_only() {
             prefetch_share((&engine.shares, &engine.access), entry.sender, Class::Take, stage);
             if stage == 0 {

@@ -113,8 +113,9 @@ impl Engine {
     }
 
     /// Whether the order will be rejected whatever the book holds, and so has nothing to wait for.
-    fn is_hopeless(&self, entry: &Entry, claim: Claim) -> bool {
+    fn is_hopeless(&mut self, entry: &Entry, claim: Claim) -> bool {
         let order = Incoming::of(entry).expect("a take is an order");
-        self.access.senders().check(entry.sender).is_err() || !self.has_standing(&order, claim)
+        self.access.senders().check(entry.sender).is_err()
+            || self.check_standing(&order, claim, Some(claim.ticket)).is_err()
     }
 }

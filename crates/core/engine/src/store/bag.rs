@@ -9,16 +9,23 @@ const MARKED: u32 = u64::BITS;
 /// Marks a later cell that holds no slot. Its other bits are the next such cell, or 0.
 const VACANT: u32 = 1 << 31;
 const LEAST_CELLS: usize = 8;
+/// Marks the cells of a [`BitBag`](super::BitBag).
+pub(super) const IN_BIT_BAG: u32 = 1 << 31;
 
 /// A slot's place in its bag.
 #[derive(Clone, Copy, Default)]
-pub struct Cell(u32);
+pub struct Cell(pub(super) u32);
 
 impl Cell {
     /// Whether a removal reads it.
     #[inline(always)]
     pub fn is_linked(self) -> bool {
-        self.0 >= MARKED
+        (MARKED..IN_BIT_BAG).contains(&self.0)
+    }
+
+    #[inline(always)]
+    pub fn is_in_bit_bag(self) -> bool {
+        self.0 >= IN_BIT_BAG
     }
 }
 

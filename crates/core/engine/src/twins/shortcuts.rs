@@ -7,7 +7,7 @@ use tidewater_types::stamp::Stamp;
 use tidewater_types::*;
 
 use super::rough::{Input, Rough};
-use super::{BLOCKS, assert_same, for_each_seed, play, records};
+use super::{BLOCKS, account_views, assert_same, for_each_seed, play, records};
 use crate::generate::{Traffic, add_attempts};
 use crate::venue::{genesis, restored};
 use crate::{Engine, Shortcuts};
@@ -73,6 +73,7 @@ fn compare(seed: u64, shortcuts: Shortcuts) -> u64 {
         let [block, fulls] = [&mut quick, &mut full].map(|engine| play(engine, &end));
         assert_same(records(&block), records(&fulls));
         assert_eq!(block.header, fulls.header);
+        assert_same(account_views(&quick), account_views(&full));
         // Which copies wait for a second notice is no part of the state.
         let [known, all] = [&mut quick, &mut full].map(|engine| Vec::from_iter(engine.take_duplicates()));
         assert!(

@@ -17,11 +17,11 @@ use tidewater_types::{
 
 use super::{Stage, Stops, Waiting, rank};
 use crate::accounts::Pool;
-use crate::books::{Guesses, Trading, order_id};
+use crate::books::{Authority, Guesses, Trading, order_id};
 use crate::incoming::Incoming;
 use crate::limits::{MAX_STOP_PAUSE_DOUBLINGS, STOP_PAUSE_MS};
 use crate::markets::reaches;
-use crate::store::{NONE, Slot};
+use crate::store::Slot;
 
 impl Stops {
     fn nearest_reached(&self, market: MarketId, rises: bool, mark: Price) -> Option<Slot> {
@@ -155,13 +155,14 @@ impl Trading<'_> {
         }
         let (own_limit, mut is_held_back) = (order.price, false);
         let is_too_large = trigger.whole_position && self.closable_by(&order) > size.0.into();
-        let result = self.authorise(name.sender, order.account, order.market, NONE).and_then(|stake| {
+        let result = self.authorise(name.sender, order.account, order.market).and_then(|authority| {
+            self.net(order.account);
+            let position = self.position(order.account, order.market);
             if order.reduce_only {
                 order.size = self.allowed_size(name.sender, &order);
-                order.price = self.allowed_limit(name.sender, &order, stake);
+                order.price = self.allowed_limit(name.sender, &order, (authority, position));
             } else if is_market && u64::from(size.0) <= self.closable_by(&order) {
                 // Like any market order that only closes, it takes what its margin allows.
-                let position = self.books.stakes.slab[stake].position;
                 order.price = self.affordable_limit(&order, position, order.price);
             }
             is_held_back = order.size < size
@@ -174,7 +175,7 @@ impl Trading<'_> {
             let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
             self.books.plan.is_barred = false;
             let incoming = Incoming { has_fired: true, ..Incoming::plain(name, &order) };
-            let result = self.place(&incoming, Guesses { stake, level: NONE }, priority, Size(0));
+            let result = self.place(&incoming, (authority, Guesses::NONE), priority, Size(0));
             is_held_back |= self.books.plan.is_barred;
             result
         });
@@ -259,9 +260,9 @@ impl Trading<'_> {
     }
 
     /// The worst price up to the order's own at which its margin and its grant let it run. If none does, the mark.
-    fn allowed_limit(&mut self, sender: SenderId, order: &Order, stake: Slot) -> Price {
+    fn allowed_limit(&mut self, sender: SenderId, order: &Order, footing: (Authority, Slot)) -> Price {
         let mark = self.markets[order.market].mark;
-        let mut allows = |price| self.check_limits(sender, order, stake, Price(price), order.size).is_ok();
+        let mut allows = |price| self.check_limits(sender, order, footing, Price(price), order.size).is_ok();
         if reaches(order.side, mark, order.price) || allows(order.price.0) {
             return order.price;
         }

@@ -4,10 +4,9 @@ use tidewater_types::{Order, Rejection, Size};
 
 use super::{Stage, Waiting};
 use crate::accounts::{Accounts, closable};
-use crate::books::Trading;
+use crate::books::{Authority, Trading};
 use crate::limits::{MAX_STOPS, MAX_STOPS_PER_HOLDER, MAX_STOPS_PER_POSITION, STOPS_PER_WEIGHT};
 use crate::scope::Scope;
-use crate::store::Slot;
 
 fn closable_by(accounts: &Accounts, order: &Order) -> u64 {
     let position = accounts.positions().by_id((order.account, order.market));
@@ -34,9 +33,13 @@ impl Trading<'_> {
     }
 
     /// One that `follows_entry` is judged only once that has filled, so the mark may be anywhere.
-    pub fn check_stop(&self, stop: &Waiting, stake: Slot, follows_entry: bool) -> Result<(), Rejection> {
-        let (order, market, stake) =
-            (&stop.order, &self.markets[stop.order.market], &self.books.stakes.slab[stake]);
+    pub fn check_stop(
+        &self,
+        stop: &Waiting,
+        authority: Authority,
+        follows_entry: bool,
+    ) -> Result<(), Rejection> {
+        let (order, market) = (&stop.order, &self.markets[stop.order.market]);
         self.controls.check_open()?;
         market.check_trading(self.now)?;
         let is_armed = stop.stage == Stage::Armed;
@@ -47,13 +50,9 @@ impl Trading<'_> {
             }
             () if !order.reduce_only && size < market.spec.min_size => Err(Rejection::TooSmall),
             () if is_armed && size.0 == 0 => Err(Rejection::WouldNotReduce),
-            () if stake.is_limited => self.check_grant_limits(
-                stop.name.sender,
-                order,
-                stake.position,
-                market.mark,
-                size.max(Size(1)),
-            ),
+            () if authority.is_limited => {
+                self.check_grant_limits(stop.name.sender, order, market.mark, size.max(Size(1)))
+            }
             () => Ok(()),
         }
     }

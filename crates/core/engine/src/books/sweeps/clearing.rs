@@ -3,6 +3,7 @@
 //! Each commit clears as many as it must to finish every sweep within 1.75 s, and a seal makes its block's up to 4,096.
 //! Millions that were left to the seals would stop the cancels for 100 ms at a time (`journal/the-first-second.md`).
 
+use crate::books::stakes::{ALL_MARKETS, StakeId};
 use crate::books::{Books, Trading};
 use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, sized};
 use crate::pipeline::pipeline;
@@ -17,6 +18,11 @@ const CLEARED_TOGETHER: usize = sized(512, 2);
 const LONGEST_STEP_MS: u64 = 250;
 // The last step may pass the end by its whole length, and 2 s are promised.
 const _: () = assert!(CLEARING_MS + LONGEST_STEP_MS <= 2_000);
+
+/// Stakes are cleared in order of this. A basket's comes before the others of its account and sender.
+fn turn((account, sender, market): StakeId) -> impl Ord + Copy {
+    (account, sender, (market != ALL_MARKETS).then_some(market))
+}
 
 impl Trading<'_> {
     /// Call as the clock moves on. Clears as many as keeps every sweep in time, the most urgent first.
@@ -76,17 +82,22 @@ impl Books {
         let (sweep, mut remains) =
             (self.sweeps.passed.sweeps_ended, std::mem::take(&mut self.sweeps.remains[0]));
         if !std::mem::replace(&mut remains.is_sorted, true) {
-            remains.stakes.make_contiguous().sort_unstable_by_key(|&(id, _)| id);
+            remains.stakes.make_contiguous().sort_unstable_by_key(|&(id, _)| turn(id));
         }
         let is_its = |stake: Slot| self.stakes.slab.get(stake).is_some_and(|it| it.swept_by() == Some(sweep));
+        let is_its_order = |slot| self.orders.get(slot).is_some_and(|order| is_its(order.stake()));
         let mut dead = Vec::with_capacity(count);
         while dead.len() < count {
             if let Some(slot) = remains.orders.pop_front() {
-                dead.extend(self.orders.get(slot).is_some_and(|order| is_its(order.stake())).then_some(slot));
+                dead.extend(is_its_order(slot).then_some(slot));
                 continue;
             }
             assert!(!remains.stakes.is_empty(), "a sweep's stakes hold all its dead");
-            remains.stakes.iter().take(WINDOW).for_each(|&(_, slot)| self.stakes.slab.prefetch_row(slot));
+            let window = || remains.stakes.iter().take(WINDOW).map(|&(_, slot)| slot);
+            window().for_each(|slot| self.stakes.slab.prefetch_row(slot));
+            let of_baskets =
+                window().filter_map(|slot| self.stakes.slab.get(slot)).filter(|it| it.is_of_basket());
+            of_baskets.for_each(|stake| self.stakes.baskets.prefetch_row(stake.position));
             let (mut stakes, mut orders) = (Vec::new(), 0);
             while stakes.len() < WINDOW
                 && orders < WINDOW_ORDERS
@@ -94,10 +105,17 @@ impl Books {
             {
                 if is_its(slot) {
                     stakes.push(slot);
-                    orders += self.stakes.slab[slot].len();
+                    orders += self.len_of_stake(slot);
                 }
             }
-            remains.orders = self.orders_by_key(&stakes).into();
+            let mut slots = self.orders_in(&stakes);
+            slots.extend(remains.later.drain(..).filter(|&slot| is_its_order(slot)));
+            self.sort_for_removal(&mut slots);
+            // A basket's orders take their turns among those of the stakes that follow it.
+            let next = remains.stakes.front().map(|&(id, _)| turn(id));
+            let is_due = |&slot: &Slot| next.is_none_or(|next| turn(self.orders[slot].stake_id()) < next);
+            remains.later = slots.split_off(slots.partition_point(is_due));
+            remains.orders = slots.into();
             self.stakes.prefetch_closing(&stakes);
         }
         self.sweeps.remains[0] = remains;

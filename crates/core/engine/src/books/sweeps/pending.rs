@@ -37,6 +37,8 @@ pub struct Remains {
     pub is_sorted: bool,
     /// Those of the stakes that have been taken from the front.
     pub orders: VecDeque<Slot>,
+    /// Those of a basket among them, whose turns come after that of the next stake.
+    pub later: Vec<Slot>,
 }
 
 #[derive(Default)]

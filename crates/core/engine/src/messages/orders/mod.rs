@@ -16,11 +16,11 @@ use tidewater_types::{Effect, Fate, GatewayId, Order, Rejection, Size};
 use super::claim::{Claim, Phase, may_be_mended};
 use crate::Engine;
 use crate::block::name_of;
-use crate::books::{Guesses, Priority};
+use crate::books::{Authority, Priority};
 use crate::fences::{Barrier, Candidate};
 use crate::incoming::Incoming;
 use crate::keys::Ticket;
-use crate::store::{Sighting, Slot};
+use crate::store::Sighting;
 
 impl Engine {
     /// What an order does at its commit, whenever it then runs: it ends the one that it replaces, and takes its label.
@@ -100,34 +100,25 @@ impl Engine {
         claim: Claim,
         ticket: Option<Ticket>,
     ) -> Result<Effect, Rejection> {
-        let stake = self.check_standing(order, claim, ticket)?;
-        let effect =
-            self.trading().place(order, Guesses { stake, ..claim.guesses }, claim.priority, claim.filled)?;
+        let authority = self.check_standing(order, claim, ticket)?;
+        let effect = self.trading().place(order, (authority, claim.guesses), claim.priority, claim.filled)?;
         if let Some(&time) = order.expires {
             self.books.expire_at(order.name, time);
         }
         Ok(effect)
     }
 
-    /// The order's stake, if its sender may trade there and nothing has stopped it.
+    /// Whether its sender may trade there, and nothing has stopped it.
     #[inline(always)]
     pub(crate) fn check_standing(
         &mut self,
         order: &Incoming,
         claim: Claim,
         ticket: Option<Ticket>,
-    ) -> Result<Slot, Rejection> {
+    ) -> Result<Authority, Rejection> {
         let &Order { account, market, .. } = order.terms;
-        let stake = self.trading().authorise(order.name.sender, account, market, claim.guesses.stake)?;
-        self.check_unstopped(order, claim, ticket).map(|()| stake)
-    }
-
-    /// Whether a queued order would pass that check. It neither reads nor opens a stake.
-    pub(crate) fn has_standing(&self, order: &Incoming, claim: Claim) -> bool {
-        let &Order { account, market, .. } = order.terms;
-        self.access.authorise(&self.accounts, order.name.sender, account, market).is_ok()
-            && usize::from(market.0) < self.markets.len()
-            && self.check_unstopped(order, claim, Some(claim.ticket)).is_ok()
+        let authority = self.trading().authorise(order.name.sender, account, market)?;
+        self.check_unstopped(order, claim, ticket).map(|()| authority)
     }
 
     #[inline(always)]

@@ -61,8 +61,9 @@ impl Engine {
     }
 
     fn check_stop(&mut self, order: &Incoming, stop: &Stop, claim: Claim) -> Result<Waiting, Rejection> {
-        let (name, stake) = (order.name, self.check_standing(order, claim, Some(claim.ticket)).map(drop));
-        stake.and(in_range(stop.fault(name.key).is_none()))?;
+        let name = order.name;
+        self.check_standing(order, claim, Some(claim.ticket))
+            .and(in_range(stop.fault(name.key).is_none()))?;
         self.trading().release_overdue_in(Scope::of_account(stop.order.account));
         let holder = self.access.senders().holder(name.sender).expect("the sender was checked");
         let old = stop.replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..name })).copied();
@@ -70,10 +71,10 @@ impl Engine {
         self.link(&mut waiting, stop.replaces)?;
         let follows_entry = stop.trigger.entry.is_some();
         old.inspect(|old| self.inherit_links(&mut waiting, old));
-        // The timers that have just fired may have closed the stake.
-        let stake = self.check_standing(order, claim, Some(claim.ticket))?;
+        // The timers that have just fired may have stopped it.
+        let authority = self.check_standing(order, claim, Some(claim.ticket))?;
         let weight = self.policy().weight(holder);
-        self.trading().check_stop(&waiting, stake, follows_entry)?;
+        self.trading().check_stop(&waiting, authority, follows_entry)?;
         self.trading().check_room_for_stop(&waiting, weight, old.as_ref()).map(|()| waiting)
     }
 

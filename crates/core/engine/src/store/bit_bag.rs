@@ -1,0 +1,113 @@
+//! A few items in no order. Each cell has a bit that says whether it is used, so an item leaves without touching its cell.
+
+use smallvec::SmallVec;
+
+use super::bag::IN_BIT_BAG;
+use super::{Cell, prefetch};
+use crate::limits::sized;
+
+const WORDS: usize = 4;
+const MOST: usize = sized(WORDS * u64::BITS as usize, 9);
+
+/// The bits come first, so that they can share a cache line with the fields before the bag.
+#[derive(Clone, Default)]
+#[repr(C)]
+pub struct BitBag<T> {
+    used: [u64; WORDS],
+    cells: SmallVec<[T; 7]>,
+}
+
+#[inline(always)]
+fn place(Cell(cell): Cell) -> usize {
+    cell as usize % (WORDS * 64)
+}
+
+impl<T: Copy> BitBag<T> {
+    pub fn len(&self) -> u32 {
+        self.used.iter().map(|word| word.count_ones()).sum()
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.used == [0; WORDS]
+    }
+
+    #[inline(always)]
+    fn first_vacant(&self) -> usize {
+        let add = |later, word: &u64| word.trailing_ones() + later * u32::from(*word == u64::MAX);
+        self.used.iter().rev().fold(0, add) as usize
+    }
+
+    /// `None` if it is full.
+    #[inline(always)]
+    pub fn insert(&mut self, item: T) -> Option<Cell> {
+        let at = self.first_vacant();
+        match self.cells.get_mut(at) {
+            Some(cell) => *cell = item,
+            None if at == MOST => return None,
+            None => self.extend(item),
+        }
+        self.used[at / 64 % WORDS] |= 1 << (at % 64);
+        Some(Cell(IN_BIT_BAG | at as u32))
+    }
+
+    #[inline(never)]
+    fn extend(&mut self, item: T) {
+        self.cells.push(item);
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, cell: Cell) {
+        self.used[place(cell) / 64] &= !(1 << (place(cell) % 64));
+    }
+
+    pub fn get_mut(&mut self, cell: Cell) -> &mut T {
+        &mut self.cells[place(cell)]
+    }
+
+    /// In an order that differs between replicas.
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        let words = self.cells.chunks(64).zip(self.used);
+        words.flat_map(|(cells, word)| {
+            let used = cells.iter().enumerate().filter(move |(at, _)| word >> at & 1 == 1);
+            used.map(|(_, &item)| item)
+        })
+    }
+
+    #[inline(always)]
+    pub fn prefetch_insertion(&self) {
+        prefetch(self.cells.as_ptr().wrapping_add(self.first_vacant()));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_all(&self) {
+        self.cells.chunks(64 / size_of::<T>()).for_each(|line| prefetch(line.as_ptr()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_list_and_refuses_only_when_full() {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+        let (mut bag, mut list) = (BitBag::default(), Vec::new());
+        for step in 0..10_000 {
+            if list.is_empty() || rng.random_bool(if step / 1_000 % 2 == 0 { 0.7 } else { 0.3 }) {
+                let cell = bag.insert(step);
+                assert_eq!(cell.is_none(), list.len() == MOST);
+                list.extend(cell.map(|cell| (step, cell)));
+            } else {
+                bag.remove(list.remove(rng.random_range(0..list.len())).1);
+            }
+            let mut held = Vec::from_iter(bag.iter());
+            held.sort_unstable();
+            assert!(list.iter().map(|it| it.0).eq(held) && bag.len() as usize == list.len());
+        }
+    }
+}
