@@ -2,6 +2,8 @@
 
 | what went wrong | entry |
 |---|---|
+| A chain's cancel could succeed while an order of the chain rested, if an earlier cancel of it had failed | [failed-cancel-let-the-chain-go](failed-cancel-let-the-chain-go.md) |
+| A cancel with over 200 names got another key's rejection, and Python's throttles held back the wrong class | [found-by-the-shared-scenarios](found-by-the-shared-scenarios.md) |
 | One client was told that a chain's cancel had succeeded, and another that it was rejected | [chains-cancel-had-two-fates](chains-cancel-had-two-fates.md) |
 | `keep_on_disconnect` took silence for a venue that is not finalized, and disarmed every client's switch | [silence-disarmed-all](silence-disarmed-all.md) |
 | `keep_on_disconnect` on a client that had armed nothing disarmed a dead client's switch | [unarmed-client-disarmed-all](unarmed-client-disarmed-all.md) |

@@ -1,4 +1,4 @@
-/** What the client needs to know of an action. Programs in JavaScript may pass anything, which the gateway refuses. */
+/** What the client needs to know of an action. */
 
 import type { Action, ActionAmend, ActionPlace, ActionReplace, Class, Key, OrderName } from "./api.js";
 import { canonical } from "./clock.js";
@@ -10,6 +10,28 @@ const NEVER_RESTS = ["immediate_or_cancel", "ioc", "fill_or_kill", "fok", "marke
 
 export const isPlacement = (action: Action): action is Placement =>
   action.type === "place" || action.type === "replace" || action.type === "amend";
+
+const isObject = (value: unknown): value is Record<string, unknown> =>
+  typeof value === "object" && value !== null;
+const isList = (value: unknown): boolean => Array.isArray(value) && value.every(isObject);
+
+/** Throws unless it has the parts that the client reads. The gateway judges the rest. */
+export function checkShape(action: unknown): void {
+  if (!isObject(action)) throw new TypeError('an action is an object such as { type: "cancel_all" }');
+  const { type, order, orders, ladder, prices } = action;
+  const need = (isThere: boolean, what: string): void => {
+    if (!isThere) throw new TypeError(`a \`${String(type)}\` needs ${what}`);
+  };
+  if (isPlacement(action as Action)) need(isObject(order), "an object as its `order`");
+  else if (type === "cancel_many") need(isList(orders), "`orders`, a list of { sender, key }");
+  else if (type === "prices") need(isObject(prices), "an object as its `prices`");
+  else if (type === "quote") {
+    need(
+      isObject(ladder) && isList(ladder.bids) && isList(ladder.asks),
+      "a `ladder` with lists of `bids` and `asks`",
+    );
+  }
+}
 
 /** The gateway takes other spellings than the types do. */
 const timeInForce = ({ order }: Placement): string =>

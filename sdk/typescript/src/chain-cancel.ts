@@ -3,15 +3,19 @@
  *
  * That is atomic, so whoever looks the key up learns the fate of the whole chain. The caller still gets the kind
  * of outcome that its own action has.
+ *
+ * Any client may send the key again, at any later time, and must not contradict the first. So that outcome follows
+ * only from what the venue had settled by the cancel's block, and is `swept` where that is not known.
  */
 
 import { cancelled, snapshot } from "./actions.js";
 import type { Action, ActionCancel, ActionCancelMany, Decimal, Effect, Key, OrderName } from "./api.js";
 import type { ChainLink, Earlier } from "./chains.js";
 import { isZero, minus } from "./decimal.js";
-import { Failure, FateUnknown, KeyReused, untold } from "./errors.js";
-import { effectOf, Progress, type Settled } from "./pending.js";
-import { type Origin, Tracker } from "./tracker.js";
+import { Failure, FateUnknown, KeyReused, Refused, untold } from "./errors.js";
+import { effectOf, type Progress, rejectionOf, type Settled } from "./pending.js";
+import { mayPass, type Origin, Tracker } from "./tracker.js";
+import { Backoff, now } from "./waiting.js";
 
 const MOST_NAMES = 200;
 const GONE = "the order has already filled, been cancelled or been rejected";
@@ -26,8 +30,6 @@ function foundNothing(effect: Effect): boolean {
 }
 
 export class ChainCancel {
-  readonly pending: Progress;
-
   readonly #origin: Origin;
   readonly #asked: ActionCancel | ActionCancelMany;
   readonly #isResent: boolean;
@@ -41,11 +43,10 @@ export class ChainCancel {
   constructor(
     origin: Origin,
     asked: ActionCancel | ActionCancelMany,
-    key: Key,
+    private readonly pending: Progress,
     isResent: boolean,
     earlier: Earlier,
   ) {
-    this.pending = new Progress(key);
     this.#origin = origin;
     this.#last = this.#asked = snapshot(asked);
     this.#isResent = isResent;
@@ -74,10 +75,22 @@ export class ChainCancel {
     return new FateUnknown(this.pending.key);
   }
 
+  /** Sends a cancel of the client's own. It can do no harm twice, so a new key follows one that came to nothing. */
+  async #insist(action: Action): Promise<Settled> {
+    const { link } = this.#origin;
+    for (const [until, backoff] = [link.patience, new Backoff()]; ;) {
+      const fate = await new Tracker(this.#origin, action, {}).pending.fate;
+      const askedMs = fate instanceof Refused ? (fate.problem.throttle?.retry_after_ms ?? 0) : 0;
+      const waitMs = askedMs + backoff.nextMs();
+      if (!mayPass(fate) || now() + waitMs >= until) return fate;
+      await link.sleep(waitMs);
+    }
+  }
+
   async #run(key: Key | undefined): Promise<Settled> {
     let swept = 0;
     for (const action of this.#overflow) {
-      const effect = effectOf(await new Tracker(this.#origin, action, {}).pending.fate);
+      const effect = effectOf(await this.#insist(action));
       // Another of the messages may have run.
       if (effect?.type !== "swept") return this.#unknown();
       swept += effect.orders;
@@ -111,7 +124,9 @@ export class ChainCancel {
     }
     const again = await this.#run(undefined);
     if (again instanceof Failure) return this.#unknown();
-    return foundNothing(again.effect) ? first.outcome : again;
+    if (foundNothing(again.effect)) return first.outcome;
+    // A rejection is the new key's own, and says nothing of the old one.
+    return again.effect.type === "rejected" ? this.#unknown() : again;
   }
 
   /** An owner's chain may begin with an agent's order, which only a plain cancel finds by its key. */
@@ -119,9 +134,7 @@ export class ChainCancel {
     const roots = this.#earlier.links.flatMap(({ root, link }) =>
       root === undefined || link.isPlaced ? [] : [root],
     );
-    const cancels = roots.map(
-      (order) => new Tracker(this.#origin, { type: "cancel", order }, {}).pending.fate,
-    );
+    const cancels = roots.map((order) => this.#insist({ type: "cancel", order }));
     return (await Promise.all(cancels)).every((fate) => isOfAPlainCancel(effectOf(fate)));
   }
 
@@ -138,12 +151,15 @@ export class ChainCancel {
       if (named && !named.mayBeLive) return stoppedEarly();
       if (!isOwn) return undefined;
       const fate = await reader.fate(name.key);
-      if (fate.type !== "ran") return fate.type === "too_old" ? undefined : stoppedEarly();
+      // A look-up does not find an agent's order.
+      const mayHaveRun = async () => fate.type === "too_old" || (!link && (await this.#hasAgents()));
+      if (fate.type !== "ran") return (await mayHaveRun()) ? undefined : stoppedEarly();
       ran = fate.outcome;
     }
     const { effect } = ran;
-    if (effect.type === "rejected" && (swept > 0 || effect.reason === "cancelled_first"))
-      return stoppedEarly();
+    // A link that comes after its cancel may be rejected for another reason first.
+    const isStopped = swept > 0 || ran.height >= height || rejectionOf(ran) === "cancelled_first";
+    if (effect.type === "rejected" && isStopped) return stoppedEarly();
     if (swept === 0) return isOwn ? { type: "rejected", reason: "order_gone", message: GONE } : undefined;
     if (effect.type !== "placed") return undefined;
     const fills =
@@ -151,6 +167,13 @@ export class ChainCancel {
         ? []
         : link && (await this.#fills(link, { ...name, sender: link.sender }, ran.height, height));
     return fills && { type: "cancelled", market: effect.market, size: minus(effect.resting, fills) };
+  }
+
+  async #hasAgents(): Promise<boolean> {
+    const { reader } = this.#origin;
+    for (const { id } of await reader.accounts())
+      if ((await reader.account(id)).grants.length > 0) return true;
+    return false;
   }
 
   /** What the order traded as it rested, before block `until`. */

@@ -29,8 +29,10 @@ export class ChainLink {
   successors: ChainLink[] = [];
   /** While it is set, the link may not be sent. */
   turn: Signal | undefined;
-  /** It waits until the orders before it have been cancelled, and it can no longer place anything. */
-  isHeld = false;
+  /** The order that it replaces has no fate yet. */
+  isBehind = false;
+  /** How many cancels of its chain are on their way. They count on its not being sent meanwhile. */
+  holds = 0;
 
   constructor(
     readonly sender: number,
@@ -45,6 +47,11 @@ export class ChainLink {
 
   get isWaiting(): boolean {
     return this.turn !== undefined;
+  }
+
+  /** It goes on if nothing is left to wait for. */
+  follow(): void {
+    if (!this.isBehind && this.holds === 0) this.release();
   }
 
   release(): void {
@@ -74,8 +81,16 @@ export interface Earlier {
   /** Those that may rest or be on their way. */
   readonly orders: OrderName[];
   readonly links: Named[];
-  /** The canceller releases these when it is done, for the engine to reject. */
   readonly held: ChainLink[];
+}
+
+/** The links of a cancelled chain all go, for the engine to reject. Those of any other wait for their turns again. */
+export function endHolds({ held }: Earlier, isCancelled: boolean): void {
+  for (const link of held) {
+    link.holds -= 1;
+    if (isCancelled) link.release();
+    else link.follow();
+  }
 }
 
 export class Chains {
@@ -89,7 +104,7 @@ export class Chains {
     if (!link) {
       link = new ChainLink(sender, action, isResent);
       const before = link.predecessor === undefined ? undefined : this.#unsettled.get(link.predecessor);
-      if (before) link.turn = new Signal();
+      if (before) [link.turn, link.isBehind] = [new Signal(), true];
       before?.successors.push(link);
       this.#unsettled.set(key, link);
     }
@@ -110,7 +125,10 @@ export class Chains {
     }
     if (--link.submissions > 0) return;
     this.#unsettled.delete(key);
-    for (const successor of link.successors.splice(0)) if (!successor.isHeld) successor.release();
+    for (const successor of link.successors.splice(0)) {
+      successor.isBehind = false;
+      successor.follow();
+    }
     if (link.predecessor !== undefined) this.#remember(key, link, link.predecessor);
   }
 
@@ -130,8 +148,8 @@ export class Chains {
       if (!named) continue;
       const chain = this.#backFrom(name.key);
       for (const link of chain.map((key) => this.#unsettled.get(key))) {
-        if (!link?.isWaiting || link.isHeld) continue;
-        link.isHeld = true;
+        if (!link?.isWaiting) continue;
+        link.holds += 1;
         earlier.held.push(link);
       }
       const before = this.#liveBefore(chain);

@@ -7,9 +7,12 @@
  * Each client has a switch of its own, so that a living one cannot keep a dead one's orders on the book. Until
  * `finalize` there is only the sender's plain switch. A client that has armed that renews both until its own is
  * confirmed, and then disarms the plain one.
+ *
+ * The only way to disarm it before `finalize` disarms every client's switch afterwards. So that form is sent only
+ * when the venue has just said that it is not finalized.
  */
 
-import type { ActionDeadMan, Key, Problem } from "./api.js";
+import type { ActionDeadMan, Key, Outcome, Problem } from "./api.js";
 import { createdMs } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { Failure, Refused, untold } from "./errors.js";
@@ -25,6 +28,13 @@ const TOO_MANY: Problem = {
   code: "invalid",
   message: "64 other clients of this key have a dead-man switch. Disarm them, or wait until they fire",
 };
+const NOT_SAID: Problem = {
+  code: "invalid",
+  message:
+    "the venue did not say whether it keeps a switch for each client, so nothing was disarmed. Try again",
+};
+/** How a gateway refuses a client's own switch: one of this release, and one of 0.5.0. */
+const NOT_FINALIZED = /has been finalized|unknown field `client`/;
 
 /** A message that a renewal is made of. */
 type Step = "arm plain" | "arm own" | "disarm plain";
@@ -35,11 +45,12 @@ const deadMan = (atMs: number | null, client?: number): ActionDeadMan => ({
   client,
 });
 
+const isNotFinalized = (fate: Settled): boolean =>
+  fate instanceof Refused && fate.problem.code === "invalid" && NOT_FINALIZED.test(fate.problem.message);
+
 /** A gateway may hear of `finalize` a moment after another, so that refusal passes. */
 function lastingRefusal(fate: Settled): Problem | undefined {
-  if (fate instanceof Refused && !mayPass(fate) && !fate.problem.message.includes("has been finalized")) {
-    return fate.problem;
-  }
+  if (fate instanceof Refused && !mayPass(fate) && !isNotFinalized(fate)) return fate.problem;
   return rejectionOf(fate) === "out_of_range" ? TOO_MANY : undefined;
 }
 
@@ -69,15 +80,39 @@ export class Armed {
 
   /** No reply says which rules are in force. So this disarms the client's own switch, which is not armed. */
   async probe(): Promise<Settled> {
-    const worthMs = this.origin.link.settings.silenceMs;
+    const { silenceMs, patienceMs } = this.origin.link.settings;
+    const worthMs = Math.min(silenceMs, patienceMs);
     const fate = await new Tracker(this.origin, deadMan(null, this.number), { worthMs }).pending.fate;
     this.isFinalized ||= !(fate instanceof Failure);
     return fate;
   }
 
-  disarming(): ActionDeadMan[] {
-    if (!this.own) return [deadMan(null)];
-    return (this.plain ? [PLAIN, this.number] : [this.number]).map((it) => deadMan(null, it));
+  /** Disarms these switches and no other. */
+  async disarm(): Promise<Outcome> {
+    const key = await this.#keyFromBeforeFinalize();
+    const send = (client?: number) =>
+      new Tracker(this.origin, deadMan(null, client), { key }).pending.outcome();
+    if (key === undefined && !this.plain) return send(this.number);
+    const [outcome] = await (key
+      ? Promise.all([send()])
+      : Promise.all([send(PLAIN), this.own && send(this.number)]));
+    this.plain = false;
+    return outcome;
+  }
+
+  /** None if the venue is finalized. If `finalize` follows the answer, the key is older than every client's switch. */
+  async #keyFromBeforeFinalize(): Promise<Key | undefined> {
+    const { link } = this.origin;
+    for (const [until, backoff] = [link.patience, new Backoff()]; !this.isFinalized;) {
+      const key = link.clock.freshKey();
+      const fate = await this.probe();
+      if (isNotFinalized(fate)) return key;
+      if (!(fate instanceof Failure)) break;
+      if (!mayPass(fate)) throw fate;
+      if (now() >= until) throw new Refused(key, NOT_SAID);
+      await link.sleep(backoff.nextMs());
+    }
+    return undefined;
   }
 }
 

@@ -1,15 +1,15 @@
-import { isPlacement, mayRest, snapshot, trafficClass } from "./actions.js";
+import { checkShape, isPlacement, mayRest, snapshot, trafficClass } from "./actions.js";
 import type { Action, ActionCancel, ActionCancelMany, Class, Key, Outcome, Problem } from "./api.js";
 import { ChainCancel } from "./chain-cancel.js";
-import type { Chains } from "./chains.js";
+import { type Chains, endHolds } from "./chains.js";
 import { canonical } from "./clock.js";
 import { Armed, Switch } from "./disconnect.js";
-import { Failure, FateUnknown, Refused, Unreachable } from "./errors.js";
+import { FateUnknown, Refused, Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
-import type { Pending, Settled } from "./pending.js";
+import { effectOf, type Pending, Progress, type Settled } from "./pending.js";
 import { Reader } from "./reader.js";
 import { type Origin, Tracker } from "./tracker.js";
-import type { Semaphore } from "./waiting.js";
+import { Semaphore } from "./waiting.js";
 
 const NOT_COVERED: Problem = {
   code: "unavailable",
@@ -41,6 +41,8 @@ export class Sender extends Reader {
   readonly #origin: Origin;
   readonly #armed: Armed;
   #switch: Switch | undefined;
+  /** A disarming that waits for the venue must not overtake a later arming. */
+  readonly #switching = new Semaphore(1);
 
   /** @internal */
   constructor(
@@ -75,6 +77,7 @@ export class Sender extends Reader {
   async submit(given: Action, options: SubmitOptions = {}): Promise<Pending> {
     const used = canonical(options.key);
     if (options.key !== undefined && used === undefined) throw new TypeError("`key` is not a UUID");
+    checkShape(given);
     const { chains } = this.#origin;
     const window = this.#windows[trafficClass(given) ?? "none"];
     const isGuarded = mayRest(given);
@@ -114,23 +117,28 @@ export class Sender extends Reader {
     if (!Number.isInteger(timeoutMs) || timeoutMs < 100 || timeoutMs > 86_400_000) {
       throw new RangeError("the timeout must be a whole number of milliseconds, from 100 to a day");
     }
-    if (this.link.isClosed) throw this.link.unreachable();
-    this.#setSwitch(new Switch(this.#armed, timeoutMs));
+    // With no wait, an order that is submitted next is already held back.
+    const turn = this.#switching.acquire();
+    if (turn) await turn;
+    this.#setSwitch(this.link.isClosed ? undefined : new Switch(this.#armed, timeoutMs));
+    this.#switching.release();
     const covered = await this.#coveredKey(undefined);
     if (covered === NOT_COVERED) throw new Unreachable(NOT_COVERED.message);
     if (typeof covered === "object") throw new Refused(this.link.clock.freshKey(), covered);
   }
 
-  /** Undoes `cancelOnDisconnect`, by disarming this client's switch. */
+  /**
+   * Undoes `cancelOnDisconnect`, by disarming this client's switch. Until `finalize` the clients of a key share one.
+   * Renewals end even if this fails, so a switch that is armed then fires.
+   */
   async keepOnDisconnect(): Promise<Outcome> {
-    this.#setSwitch(undefined);
-    if (!this.#armed.own && !this.#armed.plain) {
-      // The plain form disarms every client's switch, so it is only for a venue that has no other.
-      const fate = await this.#armed.probe();
-      if (!(fate instanceof Failure)) return fate;
+    await this.#switching.acquire();
+    try {
+      this.#setSwitch(undefined);
+      return await this.#armed.disarm();
+    } finally {
+      this.#switching.release();
     }
-    const outcomes = await Promise.all(this.#armed.disarming().map((action) => this.execute(action)));
-    return outcomes.reduce((_, last) => last);
   }
 
   /** Returns nothing if it can go as any other message. */
@@ -141,15 +149,17 @@ export class Sender extends Reader {
   ): Pending | undefined {
     const earlier = this.#origin.chains.cancel(this.id, action);
     if (earlier.orders.length === 0 && earlier.held.length === 0 && used === undefined) return undefined;
-    const key = used ?? this.link.clock.freshKey();
-    const cancel = new ChainCancel(this.#origin, action, key, used !== undefined, earlier);
+    const pending = new Progress(used ?? this.link.clock.freshKey());
     const end = (fate: Settled): void => {
       window.release();
-      for (const link of earlier.held) link.release();
-      cancel.pending.settle(fate);
+      const effect = effectOf(fate);
+      endHolds(earlier, effect !== undefined && effect.type !== "rejected");
+      pending.settle(fate);
     };
-    cancel.settle().then(end, () => end(new FateUnknown(key)));
-    return cancel.pending;
+    const cancel = async () =>
+      new ChainCancel(this.#origin, action, pending, used !== undefined, earlier).settle();
+    cancel().then(end, () => end(new FateUnknown(pending.key)));
+    return pending;
   }
 
   #setSwitch(next: Switch | undefined): void {

@@ -127,10 +127,15 @@ export class Tracker implements Message {
 
   copied(): void {
     this.#isInDoubt = true;
+    this.#showDoubt();
   }
 
   acked(): void {
     this.pending.state.set(ACKED);
+  }
+
+  #showDoubt(): void {
+    if (this.pending.state.value !== ACKED) this.pending.state.set(IN_DOUBT);
   }
 
   #send(connection: Connection, onReply: (...copy: Copy) => void): void {
@@ -207,13 +212,13 @@ export class Tracker implements Message {
   #doubt(connection: Connection): void {
     this.#isInDoubt = true;
     this.#doubted = connection.isClosed ? undefined : { connection, since: now() };
-    if (this.pending.state.value !== ACKED) this.pending.state.set(IN_DOUBT);
+    this.#showDoubt();
   }
 
   async #heed(refusal: Problem, connection: Connection): Promise<void> {
     this.#lastRefusal = refusal;
     if (refusal.throttle) {
-      this.#origin.pauses.set(this.#class, {
+      this.#origin.pauses.set(refusal.throttle.class, {
         until: now() + refusal.throttle.retry_after_ms,
         cause: refusal,
       });
@@ -244,7 +249,7 @@ export class Tracker implements Message {
   /** The next copy, once it is answered, or `undefined` when sending again is useless or too late. */
   async #nextCopy(earliest: number): Promise<Copy | undefined> {
     const link = this.#link;
-    if (!WORTH_RETRYING.includes(this.#lastRefusal.code) || now() >= this.retryUntil) return undefined;
+    if (!WORTH_RETRYING.includes(this.#lastRefusal.code)) return undefined;
     // A throttle on another message delays each copy once. Heeding those that follow could starve it.
     const pause = this.#pause();
     const dueAt = Math.max(earliest, pause?.until ?? 0);
@@ -291,7 +296,7 @@ export class Tracker implements Message {
   async #conclude(): Promise<Settled | undefined> {
     if (!this.#isInDoubt) return new Refused(this.#key, this.#lastRefusal);
     if (this.#how.worthMs !== undefined) return undefined;
-    if (this.pending.state.value !== ACKED) this.pending.state.set(IN_DOUBT);
+    this.#showDoubt();
     const until = Math.max(this.deadline, now()) + this.#link.settings.patienceMs;
     for (const backoff = new Backoff(); ; await this.#link.sleep(backoff.nextMs(), until)) {
       const fate = await within(until, this.#lookUp(until).catch(untold));

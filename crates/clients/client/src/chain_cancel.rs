@@ -6,13 +6,19 @@
 //! Any client may send the key again, at any later time, and must not contradict the first. So that outcome follows only
 //! from what the venue had settled by the cancel's block, and is `Swept` where that is not known.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::{AccountId, Action, Effect, Entry, Fate, Height, Key, Outcome, Rejection, Size};
+use tidewater_types::{
+    AccountId, Action, Effect, Entry, Fate, Height, Key, Outcome, Refusal, Rejection, Size,
+};
+use tokio::time::{Instant, sleep_until};
 
+use crate::backoff::Backoff;
 use crate::chains::{Earlier, cancelled};
-use crate::fate::{Explained, Tracker};
+use crate::fate::{Explained, Tracker, may_pass};
 use crate::{Failure, Sender};
 
 const STOPPED_EARLY: Effect = Effect::Cancelled { market: None, size: Size(0) };
@@ -23,8 +29,10 @@ struct ChainCancel {
     /// What the caller sent.
     asked: Entry,
     earlier: Earlier,
-    /// One, unless there are too many names. The last then has the caller's key, and leaves once the others have run.
-    messages: Vec<Action>,
+    /// These go first, under keys of their own. There are none unless there are too many names.
+    overflow: Vec<Action>,
+    /// This has the caller's key.
+    last: Action,
 }
 
 /// Sends its first copy at once.
@@ -35,48 +43,73 @@ pub fn cancel_chains(
     earlier: Earlier,
 ) -> impl Future<Output = Result<Explained, Failure>> + use<> {
     let named: Vec<OrderRef> = cancelled(asked.sender, &asked.action).collect();
-    let messages = if earlier.orders.is_empty() || named.len() > MAX_CANCELS {
+    let mut overflow = if earlier.orders.is_empty() || named.len() > MAX_CANCELS {
         vec![asked.action.clone()]
     } else {
         let names = [&earlier.orders[..], &named].concat();
         names.rchunks(MAX_CANCELS).rev().map(|it| Action::CancelMany { orders: it.to_vec() }).collect()
     };
-    let cancel = ChainCancel { sender: sender.without_switch(), asked, earlier, messages };
-    let first = cancel.send(0, Some(cancel.asked.key), is_resent);
+    let (last, key) = (overflow.pop().expect("it names an order"), asked.key);
+    let cancel = ChainCancel { sender: sender.without_switch(), asked, earlier, overflow, last };
+    let sent = cancel.overflow.is_empty().then(|| cancel.track(cancel.last.clone(), Some(key), is_resent));
     async move {
-        let outcome = match cancel.run(first, Some(cancel.asked.key), is_resent).await {
+        let outcome = match cancel.run(sent, Some(key), is_resent).await {
             Err(Failure::KeyReused) if is_resent => cancel.recall().await?,
             fate => fate?,
         };
         cancel.end_agents_orders(outcome.effect).await?;
         let effect = cancel.as_plain_cancel(outcome).await.unwrap_or(outcome.effect);
+        if !matches!(effect, Effect::Rejected(_)) {
+            cancel.earlier.free_links();
+        }
         Ok((Outcome { effect, ..outcome }, Vec::new()))
     }
 }
 
 impl ChainCancel {
-    fn send(&self, number: usize, key: Option<Key>, is_resent: bool) -> Tracker {
-        let key = key.filter(|_| number + 1 == self.messages.len());
-        self.track(self.messages[number].clone(), key, is_resent && key.is_some())
-    }
-
     fn track(&self, action: Action, key: Option<Key>, is_resent: bool) -> Tracker {
         let key = key.unwrap_or_else(|| self.sender.client().fresh_key());
         Tracker::new(self.sender.clone(), Entry { sender: self.asked.sender, key, action }, is_resent, None)
             .start()
     }
 
-    async fn run(&self, first: Tracker, key: Option<Key>, is_resent: bool) -> Result<Outcome, Failure> {
+    /// Sends a cancel of the client's own. It can do no harm twice, so a new key follows one that came to nothing.
+    async fn insist(&self, action: Action) -> Option<Effect> {
+        let (give_up, mut backoff) =
+            (Instant::now() + self.sender.client().link.options.patience, Backoff::new());
+        loop {
+            let asked_ms = match self.track(action.clone(), None, false).settle().await {
+                Ok((outcome, _)) => return Some(outcome.effect),
+                Err(Failure::Refused(Refusal::Throttled { retry_after_ms, .. })) => retry_after_ms,
+                Err(Failure::Refused(refusal)) if !may_pass(&refusal) => return None,
+                Err(_) => 0,
+            };
+            let due = Instant::now() + Duration::from_millis(asked_ms.into()) + backoff.next_wait();
+            sleep_until(Some(due).filter(|due| *due < give_up)?).await;
+        }
+    }
+
+    /// `sent` is the last message, if that is already on its way.
+    async fn run(
+        &self,
+        sent: Option<Tracker>,
+        key: Option<Key>,
+        is_resent: bool,
+    ) -> Result<Outcome, Failure> {
+        let mut swept = 0;
+        for action in &self.overflow {
+            let Some(Effect::Swept { orders }) = self.insist(action.clone()).await else {
+                return Err(Failure::Unknown);
+            };
+            swept += orders;
+        }
         // Of several messages, another may have run.
         let failed =
-            |why| if self.messages.len() == 1 || why == Failure::KeyReused { why } else { Failure::Unknown };
-        let (mut outcome, _) = first.settle().await.map_err(failed)?;
-        for number in 1..self.messages.len() {
-            let Effect::Swept { orders: before } = outcome.effect else { break };
-            (outcome, _) = self.send(number, key, is_resent).settle().await.map_err(failed)?;
-            if let Effect::Swept { orders } = &mut outcome.effect {
-                *orders += before;
-            }
+            |why| if self.overflow.is_empty() || why == Failure::KeyReused { why } else { Failure::Unknown };
+        let last = sent.unwrap_or_else(|| self.track(self.last.clone(), key, is_resent));
+        let (mut outcome, _) = last.settle().await.map_err(failed)?;
+        if let Effect::Swept { orders } = &mut outcome.effect {
+            *orders += swept;
         }
         Ok(outcome)
     }
@@ -94,7 +127,7 @@ impl ChainCancel {
             Ok(Fate::Ran { .. } | Fate::Committed { .. }) => return Err(Failure::KeyReused),
             _ => return Err(Failure::Unknown),
         };
-        let again = self.run(self.send(0, None, false), None, false).await.map_err(|_| Failure::Unknown)?;
+        let again = self.run(None, None, false).await.map_err(|_| Failure::Unknown)?;
         match again.effect {
             Effect::Swept { orders: 0 } | STOPPED_EARLY | GONE => Ok(first),
             // That is the new key's own, and says nothing of the old one.
@@ -108,11 +141,10 @@ impl ChainCancel {
         if !matches!(effect, Effect::Swept { orders } if (orders as usize) < self.earlier.links.len()) {
             return Ok(());
         }
-        let cancels =
-            self.earlier.maybe_agents().map(|order| self.track(Action::Cancel { order }, None, false));
-        let fates = join_all(cancels.map(Tracker::settle)).await;
-        let is_gone = |(it, _): Explained| matches!(it.effect, Effect::Cancelled { .. } | GONE);
-        fates.into_iter().all(|fate| fate.is_ok_and(is_gone)).then_some(()).ok_or(Failure::Unknown)
+        let effects =
+            join_all(self.earlier.maybe_agents().map(|order| self.insist(Action::Cancel { order }))).await;
+        let is_gone = |effect| matches!(effect, Some(Effect::Cancelled { .. } | GONE));
+        effects.into_iter().all(is_gone).then_some(()).ok_or(Failure::Unknown)
     }
 
     /// What a plain cancel would have said of the order that it names, if that can be told.

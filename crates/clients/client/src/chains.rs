@@ -90,8 +90,8 @@ impl Drop for Announced<'_> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Waiting,
-    /// Until the orders before it have been cancelled, and it can no longer place anything.
-    Held,
+    /// So many cancels of its chain are on their way. They count on its not being sent meanwhile.
+    Held(u32),
     Free,
     Settled,
 }
@@ -102,7 +102,7 @@ pub struct Turn {
     own: watch::Sender<Stage>,
 }
 
-/// What must go with a cancel. Dropping it lets the held links go, for the engine to reject.
+/// What must go with a cancel. Once it is dropped, the held links wait for their turns again.
 #[derive(Default)]
 pub struct Earlier {
     /// The orders that may rest or be on their way.
@@ -120,6 +120,11 @@ pub struct Named {
 }
 
 impl Earlier {
+    /// The chains have been cancelled, so their links all go, for the engine to reject.
+    pub fn free_links(&self) {
+        self.held.iter().for_each(|stage| _ = change_hold(stage, |_| Stage::Free));
+    }
+
     /// The orders that may be an agent's, unless their chain is known to have replaced them.
     pub fn maybe_agents(&self) -> impl Iterator<Item = Key> {
         let is_placed = |it: &Named| {
@@ -134,27 +139,44 @@ fn advance(stage: &watch::Sender<Stage>, from: Stage, to: Stage) -> bool {
     stage.send_if_modified(|stage| (*stage == from).then(|| *stage = to).is_some())
 }
 
+/// Returns whether the link was unsent. `next` is given how many hold it.
+fn change_hold(stage: &watch::Sender<Stage>, next: fn(u32) -> Stage) -> bool {
+    stage.send_if_modified(|stage| {
+        *stage = match *stage {
+            Stage::Waiting => next(0),
+            Stage::Held(holds) => next(holds),
+            Stage::Free | Stage::Settled => return false,
+        };
+        true
+    })
+}
+
 impl Turn {
     pub async fn wait(mut self, chains: &Mutex<Chains>) {
         let mut own = self.own.subscribe();
-        if let Some(predecessor) = &mut self.predecessor {
-            tokio::select! {
-                _ = predecessor.wait_for(|stage| *stage == Stage::Settled) => {}
-                _ = own.wait_for(|stage| *stage == Stage::Free) => {}
-            }
-        }
+        while own
+            .wait_for(|stage| !matches!(stage, Stage::Held(_)))
+            .await
+            .is_ok_and(|it| *it == Stage::Waiting)
         {
+            if let Some(predecessor) = &mut self.predecessor {
+                tokio::select! {
+                    _ = predecessor.wait_for(|stage| *stage == Stage::Settled) => {}
+                    _ = own.wait_for(|stage| *stage == Stage::Free) => {}
+                }
+            }
             // A cancel must see the chain stand still.
             let _chains = lock(chains);
             advance(&self.own, Stage::Waiting, Stage::Free);
         }
-        _ = own.wait_for(|stage| *stage != Stage::Held).await;
     }
 }
 
 impl Drop for Earlier {
     fn drop(&mut self) {
-        self.held.iter().for_each(|stage| _ = advance(stage, Stage::Held, Stage::Free));
+        for stage in &self.held {
+            change_hold(stage, |holds| if holds > 1 { Stage::Held(holds - 1) } else { Stage::Waiting });
+        }
     }
 }
 
@@ -247,7 +269,9 @@ impl Chains {
         for name @ OrderRef { key, .. } in cancelled(*canceller, action) {
             let Some(facts) = self.facts(&key) else { continue };
             let links = self.back_from(key).filter_map(|key| Some(&self.unsettled.get(&key)?.stage));
-            earlier.held.extend(links.filter(|stage| advance(stage, Stage::Waiting, Stage::Held)).cloned());
+            earlier
+                .held
+                .extend(links.filter(|stage| change_hold(stage, |holds| Stage::Held(holds + 1))).cloned());
             let before = self.live_before(key);
             if before.is_empty() {
                 continue;

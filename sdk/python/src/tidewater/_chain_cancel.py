@@ -13,10 +13,12 @@ from typing import Protocol
 from uuid import UUID
 
 from ._chains import ChainLink, Earlier, cancelled
-from ._fate import Tracker
+from ._fate import Tracker, may_pass
+from ._link import Link
 from ._reader import Reader
+from ._time import Backoff
 from .actions import Action, Cancel, CancelMany, OrderName
-from .errors import Failure, FateUnknown, KeyReused, TidewaterError
+from .errors import Failure, FateUnknown, KeyReused, Refused, TidewaterError
 from .outcomes import Cancelled, Committed, Effect, Outcome, Placed, Ran, Rejected, Swept, TooOld
 
 _MOST_NAMES = 200
@@ -41,6 +43,7 @@ def _is_of_a_plain_cancel(effect: Effect) -> bool:
 class ChainCancel:
     def __init__(
         self,
+        link: Link,
         reader: Reader,
         send: Send,
         asked: Cancel | CancelMany,
@@ -50,22 +53,21 @@ class ChainCancel:
     ) -> None:
         """Sends its first copy at once."""
         self._reader, self._track, self._key, self._is_resent = reader, send, key, is_resent
+        self._patience_s = link.options.patience_s
         # Copied, so that no later change to it can make a retry differ.
         self._asked, self._earlier = copy.deepcopy(asked), earlier
-        self._messages: list[Action] = [self._asked]
-        """One, unless there are too many names. The last has the caller's key, and follows the others."""
+        self._last: Action = self._asked
+        """This has the caller's key."""
+        self._overflow: list[CancelMany] = []
+        """These go before it, under keys of their own. There are none unless there are too many names."""
         if earlier.orders and len(named := cancelled(reader.id, self._asked)) <= _MOST_NAMES:
             names = earlier.orders + named
             ends = reversed(range(len(names), 0, -_MOST_NAMES))
-            self._messages = [CancelMany(names[max(0, end - _MOST_NAMES) : end]) for end in ends]
-        self._first = self._send(0, key)
-
-    def _send(self, number: int, key: UUID | None) -> Tracker:
-        key = key if number + 1 == len(self._messages) else None
-        return self._track(self._messages[number], key, is_resent=self._is_resent and key is not None)
+            *self._overflow, self._last = [CancelMany(names[max(0, end - _MOST_NAMES) : end]) for end in ends]
+        self._keyed = None if self._overflow else self._track(self._last, key, is_resent=is_resent)
 
     async def settle(self) -> Outcome | Failure:
-        fate = await self._run(self._first, self._key)
+        fate = await (asyncio.shield(self._keyed.fate) if self._keyed else self._run(self._key))
         if isinstance(fate, KeyReused) and self._is_resent:
             fate = await self._recall()
         if not isinstance(fate, Outcome) or not isinstance(fate.effect, Swept):
@@ -77,24 +79,37 @@ class ChainCancel:
         except TidewaterError:
             return fate
 
-    async def _run(self, first: Tracker, key: UUID | None) -> Outcome | Failure:
-        fate = await asyncio.shield(first.fate)
-        for number in range(1, len(self._messages)):
-            if not isinstance(fate, Outcome) or not isinstance(before := fate.effect, Swept):
+    async def _insist(self, action: Action) -> Outcome | Failure:
+        """Sends a cancel of the client's own. It does no harm twice, so a new key follows a failure."""
+        loop, backoff = asyncio.get_running_loop(), Backoff()
+        give_up_s = loop.time() + self._patience_s
+        while may_pass(fate := await asyncio.shield(self._track(action, None).fate)):
+            throttle = fate.problem.throttle if isinstance(fate, Refused) else None
+            wait_s = backoff.next_wait_s() + (throttle.retry_after_ms / 1000 if throttle else 0)
+            if loop.time() + wait_s >= give_up_s:
                 break
-            fate = await asyncio.shield(self._send(number, key).fate)
-            if isinstance(fate, Outcome) and isinstance(fate.effect, Swept):
-                fate.effect.orders += before.orders
-        if isinstance(fate, Outcome | KeyReused) or len(self._messages) == 1:
-            return fate
+            await asyncio.sleep(wait_s)
+        return fate
+
+    async def _run(self, key: UUID | None) -> Outcome | Failure:
+        swept = 0
+        for action in self._overflow:
+            fate = await self._insist(action)
+            if not isinstance(fate, Outcome) or not isinstance(fate.effect, Swept):
+                return FateUnknown(self._key)
+            swept += fate.effect.orders
+        last = self._track(self._last, key, is_resent=self._is_resent and key is not None)
+        self._keyed = self._keyed or last
+        if isinstance(fate := await asyncio.shield(last.fate), Outcome) and isinstance(fate.effect, Swept):
+            fate.effect.orders += swept
         # Another of the messages may have run.
-        return FateUnknown(self._key)
+        return fate if isinstance(fate, Outcome | KeyReused) or not self._overflow else FateUnknown(self._key)
 
     async def _recall(self) -> Outcome | Failure:
         """The key may have run as this cancel, from a client that knew more or less of the chain. Nothing
         says which orders that named, so it is believed only if a new key finds nothing left to cancel."""
         try:
-            first = self._first.looked_up or await self._reader.fate(self._key)
+            first = (self._keyed and self._keyed.looked_up) or await self._reader.fate(self._key)
         except TidewaterError:
             return FateUnknown(self._key)
         if not isinstance(first, Ran):
@@ -102,7 +117,7 @@ class ChainCancel:
         effect = first.outcome.effect
         if not isinstance(effect, Swept) and not (self._earlier.orders and _is_of_a_plain_cancel(effect)):
             return KeyReused(self._key)
-        if not isinstance(again := await self._run(self._send(0, None), None), Outcome):
+        if not isinstance(again := await self._run(None), Outcome):
             return FateUnknown(self._key)
         found_nothing = again.effect in (Swept(0), _stopped_early()) or _is_gone(again.effect)
         if found_nothing:
@@ -112,8 +127,7 @@ class ChainCancel:
 
     async def _end_agents_orders(self) -> bool:
         """An owner's chain may begin with an agent's order, which only a plain cancel finds by its key."""
-        cancels = [self._track(Cancel(order), None) for order in self._earlier.maybe_agents()]
-        fates = [await asyncio.shield(it.fate) for it in cancels]
+        fates = await asyncio.gather(*(self._insist(Cancel(it)) for it in self._earlier.maybe_agents()))
         return all(isinstance(it, Outcome) and _is_of_a_plain_cancel(it.effect) for it in fates)
 
     async def _as_plain_cancel(self, height: int, swept: Swept) -> Effect | None:

@@ -36,14 +36,17 @@ class ChainLink:
     successors: list["ChainLink"] = field(default_factory=list)
     turn: asyncio.Event | None = None
     """Set once it may be sent. `None` if it never had to wait."""
-    is_held: bool = False
-    """It waits until the orders before it have been cancelled, and it can no longer place anything."""
+    is_behind: bool = False
+    """The order that it replaces has no fate yet."""
+    holds: int = 0
+    """How many cancels of its chain are on their way. They count on its not being sent meanwhile."""
 
     def is_waiting(self) -> bool:
         return self.turn is not None and not self.turn.is_set()
 
     def follow(self) -> None:
-        if not self.is_held:
+        """It goes on if nothing is left to wait for."""
+        if not (self.is_behind or self.holds):
             self.release()
 
     def release(self) -> None:
@@ -82,10 +85,14 @@ class Earlier(NamedTuple):
         """The orders that may be an agent's, unless their chain is known to have replaced them."""
         return [it.root for it in self.links if it.root and not it.link.is_placed]
 
-    def release(self) -> None:
-        """Lets the held links go, for the engine to reject."""
+    def end_holds(self, is_cancelled: bool) -> None:
+        """The links of a cancelled chain all go, for the engine to reject. Others wait for their turns."""
         for link in self.held:
-            link.release()
+            link.holds -= 1
+            if is_cancelled:
+                link.release()
+            else:
+                link.follow()
 
 
 def cancelled(sender: int, action: Action) -> list[OrderName]:
@@ -114,7 +121,7 @@ class Chains:
             account = None if action.order.reduce_only else action.order.account
             link = ChainLink(sender, account, old, is_resent, bool(action.order.trigger))
             if old and (before := self._unsettled.get(old)):
-                link.turn = asyncio.Event()
+                link.turn, link.is_behind = asyncio.Event(), True
                 before.successors.append(link)
             self._unsettled[key] = link
         link.submissions += 1
@@ -134,6 +141,7 @@ class Chains:
             return
         del self._unsettled[key]
         for successor in link.successors:
+            successor.is_behind = False
             successor.follow()
         link.successors.clear()
         if old := link.predecessor:
@@ -152,8 +160,8 @@ class Chains:
                 continue
             chain = list(self._back_from(name.key))
             for link in map(self._unsettled.get, chain):
-                if link and link.is_waiting() and not link.is_held:
-                    link.is_held = True
+                if link and link.is_waiting():
+                    link.holds += 1
                     earlier.held.append(link)
             if not (before := [(key, self._link(key)) for key in self._live_before(chain)]):
                 continue

@@ -244,7 +244,7 @@ class Tracker:
             self._last_refusal = verdict.error
             if throttle := verdict.error.throttle:
                 wait_s = throttle.retry_after_ms / 1000
-                self._pauses[self._class] = Pause(self._loop.time() + wait_s, verdict.error)
+                self._pauses[throttle.traffic_class] = Pause(self._loop.time() + wait_s, verdict.error)
                 due_s += wait_s
             elif verdict.error.code == "unavailable":
                 connection.unavailable.set()

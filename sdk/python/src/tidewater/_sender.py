@@ -14,7 +14,7 @@ from ._link import Link
 from ._reader import Reader
 from .actions import Action, Amend, Cancel, CancelMany, Replace, traffic_class
 from .errors import Failure, FateUnknown, Refused, Unreachable
-from .outcomes import Outcome, Problem
+from .outcomes import Outcome, Problem, Rejected
 
 _SENT_TOGETHER = 128
 _NOT_COVERED = Problem("unavailable", "the venue has not confirmed the switch that cancels on disconnect")
@@ -124,13 +124,14 @@ class Sender(Reader):
         def ended(task: asyncio.Task[Outcome | Failure]) -> None:
             self._shared.tasks.discard(task)
             window.release()
-            earlier.release()
-            fate.set_result(FateUnknown(key) if task.cancelled() else task.result())
+            result = FateUnknown(key) if task.cancelled() else task.result()
+            earlier.end_holds(isinstance(result, Outcome) and not isinstance(result.effect, Rejected))
+            fate.set_result(result)
 
         try:
-            cancel = ChainCancel(self, self._send, action, key, used_key is not None, earlier)
+            cancel = ChainCancel(self._link, self, self._send, action, key, used_key is not None, earlier)
         except BaseException:
-            earlier.release()
+            earlier.end_holds(is_cancelled=False)
             raise
         self._shared.tasks.add(task := asyncio.create_task(cancel.settle()))
         task.add_done_callback(ended)

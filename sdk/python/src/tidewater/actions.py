@@ -524,7 +524,7 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "make" if any(slot.size for slot in ladder.bids + ladder.asks) else "cancel"
         case Place() | Replace() | Amend():
             spelling = action.order.time_in_force.lower().replace("-", "_")
-            return "make" if spelling in ("post_only", "alo") else "take"
+            return "make" if spelling in ("post_only", "alo") and not action.order.trigger else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
         case SetLeverage() | MoveMargin() | GrantSupervisor() | PreventSelfTrades():
