@@ -1,7 +1,8 @@
 //! Times each way of reaching a venue, on small and large inputs: `cargo bench --bench clients`.
 //!
 //! The venue is on loopback with no injected delay, so the differences between columns are the cost of
-//! the interfaces. Times are medians. The Python column needs `scripts/install-clients` to have been run.
+//! the interfaces. Times are medians. The Python and TypeScript columns need `scripts/install-clients` to have been run.
+//! To time only some columns, name them: `cargo bench --bench clients -- rust typescript`.
 
 #[path = "clients/hyperliquid.rs"]
 mod hyperliquid;
@@ -16,14 +17,14 @@ use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
 use procfs::process::all_processes;
 use serde_json::{Value, json};
-use support::{ALICE, Http, MARK, Venue, WebSocket, order};
+use support::{ALICE, BOB, Http, MARK, Venue, WebSocket, order};
 use tidewater_client::Sender;
 use tidewater_json::{Answer, Reply, Verdict};
 use tidewater_types::action::Operation;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::{Topic, fresh_key};
-use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::{Action, Height, MarketId, Side, TimeInForce};
+use tidewater_types::orders::{Ladder, MAX_CANCELS, MAX_SLOTS};
+use tidewater_types::{Action, Effect, Height, MarketId, Price, Side, Size, TimeInForce};
 
 const RESTING: u32 = 20_000;
 const CANCELS: usize = 1_000_000;
@@ -33,17 +34,26 @@ const BATCHES: [usize; 2] = [1, MAX_CANCELS];
 const WINDOW: usize = 4_096;
 const CPU_ROW: &str = "gateways' CPU for each of those";
 
-/// What each row measures, with a figure for each column so far.
+const PYTHON: &[&str] = &["../../target/clients/sdk/bin/python", "-B", "benches/timing.py"];
+const TYPESCRIPT: &[&str] = &["node", "--import", "tsx", "bench/timing.ts"];
+const COLUMNS: [&str; 6] = ["Rust", "WebSocket", "HTTP", "Python", "TypeScript", "Hyperliquid"];
+
 #[derive(Default)]
-struct Table(Vec<(String, Vec<String>)>);
+struct Table {
+    /// The last is being timed.
+    columns: Vec<&'static str>,
+    /// What each row measures, with its figures by column.
+    rows: Vec<(String, [String; COLUMNS.len()])>,
+}
 
 impl Table {
     fn add(&mut self, name: &str, figure: String) {
         eprintln!("{name}: {figure}");
-        match self.0.iter_mut().find(|row| row.0 == name) {
-            Some(row) => row.1.push(figure),
-            None => self.0.push((name.into(), vec![figure])),
-        }
+        let row = self.rows.iter().position(|row| row.0 == name).unwrap_or_else(|| {
+            self.rows.push((name.into(), Default::default()));
+            self.rows.len() - 1
+        });
+        self.rows[row].1[self.columns.len() - 1] = figure;
     }
 
     fn record(&mut self, name: &str, value: f64, unit: &str) {
@@ -100,15 +110,30 @@ async fn main() {
     let blocks = (*heights.iter().min().unwrap(), *heights.iter().max().unwrap());
 
     let mut table = Table::default();
-    rust(&mut table, &venue, &alice, blocks).await;
-    websocket(&mut table, &venue, alice.id().0, blocks).await;
-    http(&mut table, &venue, alice.id().0).await;
-    python(&mut table, &venue, blocks).await;
-    hyperliquid::measure(&mut table, &venue, &alice).await;
-    println!("| | Rust client | WebSocket | HTTP | Python SDK | Hyperliquid |\n|---|---|---|---|---|---|");
-    for (name, figures) in table.0 {
-        println!("| {name} | {} |", figures.join(" | "));
+    let named: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
+    for column in COLUMNS.into_iter().filter(|it| named.is_empty() || named.contains(&it.to_lowercase())) {
+        table.columns.push(column);
+        match column {
+            "Rust" => rust(&mut table, &venue, &alice, blocks).await,
+            "WebSocket" => websocket(&mut table, &venue, alice.id().0, blocks).await,
+            "HTTP" => http(&mut table, &venue, alice.id().0).await,
+            "Python" => program(&mut table, &venue, blocks, "sdk/python", PYTHON).await,
+            "TypeScript" => program(&mut table, &venue, blocks, "sdk/typescript", TYPESCRIPT).await,
+            _ => hyperliquid::measure(&mut table, &venue, &alice).await,
+        }
     }
+    println!("| | {} |\n|---|{}", table.columns.join(" | "), "---|".repeat(table.columns.len()));
+    for (name, figures) in table.rows {
+        println!("| {name} | {} |", figures[..table.columns.len()].join(" | "));
+    }
+}
+
+/// A mass quote of bob's, outside alice's orders. Each round's moves every price.
+fn ladder(slots: usize, round: u32) -> Action {
+    let away = (0..slots as u32).map(|slot| 600 + slot + round % 2 * 100);
+    let bids = away.clone().map(|away| (Price(MARK - away), Size(1))).collect();
+    let asks = away.map(|away| (Price(MARK + away), Size(1))).collect();
+    Action::Quote(Box::new(Ladder { account: BOB, market: MarketId(0), bids, asks, cancels_only: false }))
 }
 
 async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (u64, u64)) {
@@ -118,6 +143,16 @@ async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (
         _ => Action::CancelMany { orders: (0..batch).map(name).collect() },
     };
     table.latency("one cancel", 200, async || _ = alice.execute(cancel(1)).await.unwrap()).await;
+    let bob = venue.login("bob", 0).await;
+    for slots in [1, MAX_SLOTS] {
+        let mut round = 0;
+        let quote = async || {
+            round += 1;
+            let effect = bob.execute(ladder(slots, round)).await.unwrap().effect;
+            assert!(matches!(effect, Effect::Quoted { .. }), "{effect:?}");
+        };
+        table.latency(&format!("a mass quote of {} orders", 2 * slots), 200, quote).await;
+    }
     for batch in BATCHES {
         let all = alice.execute_all((0..CANCELS / batch).map(|_| cancel(batch)));
         table.rate(venue, batch, async { assert!(all.await.iter().all(Result::is_ok)) }).await;
@@ -250,19 +285,15 @@ async fn http(table: &mut Table, venue: &Venue, sender: u32) {
         }
     };
     table.latency("20,000 open orders", 5, pages).await;
-    table.add("feed of 20,000 orders", "n/a".into());
 }
 
-async fn python(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
-    let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
-    let mut command = tokio::process::Command::new(sdk.join("../../target/clients/sdk/bin/python"));
-    command
-        .arg(sdk.join("benches/timing.py"))
-        .arg(venue.path())
-        .args([first, last].map(|height| height.to_string()));
-    let output = command.output().await.expect("run scripts/install-clients first");
+/// An SDK's own program, which prints its rows.
+async fn program(table: &mut Table, venue: &Venue, (first, last): (u64, u64), folder: &str, words: &[&str]) {
+    let mut command = tokio::process::Command::new("env");
+    command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(folder)).env("PYTHONPATH", "src");
+    command.args(words).arg(venue.path()).args([first, last].map(|height| height.to_string()));
+    let output = command.output().await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    table.add(CPU_ROW, "n/a".into());
     for line in String::from_utf8(output.stdout).unwrap().lines() {
         let [name, value, unit] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
         table.record(name, value.parse().unwrap(), unit);

@@ -60,11 +60,8 @@ pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
     };
     // Its books always have 20 levels a side.
     table.latency("book, 1 level", 500, async || ask(json!({ "type": "l2Book", "coin": "BTC" })).await).await;
-    table.add("book, 1,000 levels", "n/a".into());
     table.latency("150 markets", 100, async || ask(json!({ "type": "metaAndAssetCtxs" })).await).await;
     // It lists 5,000 at most.
-    table.add("20,000 open orders", "n/a".into());
-    table.add("feed of 20,000 orders", "n/a".into());
 
     // The flood knows the token, and comes from the same address.
     link.cancel(http, 1, 1).await;
@@ -80,7 +77,6 @@ pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
         });
     }
     let name = "one cancel, in a flood of bad signatures";
-    (0..4).for_each(|_| table.add(name, "n/a".into()));
     table.latency(name, 200, async || link.cancel(http, 1, 1).await).await;
     assert!(flood.try_join_next().is_none());
 }

@@ -3,14 +3,20 @@
 Each line is a name, a number and its unit, separated by tabs."""
 
 import asyncio
+import itertools
 import statistics
 import sys
 import time
 from collections.abc import Awaitable, Callable
+from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
-from tidewater import Cancel, CancelMany, Client, Options, SigningKey
-from tidewater.actions import OrderName
+from tidewater import Cancel, CancelMany, Client, Options, Quote, SigningKey
+from tidewater.actions import Ladder, OrderName, Slot
+from tidewater.outcomes import Quoted
+
+MARK, LOT = 50_000, Decimal("0.001")
 
 
 async def latency(name: str, repeats: int, work: Callable[[], Awaitable[object]]) -> None:
@@ -26,6 +32,20 @@ async def main(folder: Path, first_block: int, last_block: int) -> None:
     async with Client(Options.from_folder(folder)) as client:
         alice = await client.login(SigningKey.read(folder / "secrets/alice.key"))
         await latency("one cancel", 200, lambda: alice.execute(Cancel(client.fresh_key())))
+
+        bob, rounds = await client.login(SigningKey.read(folder / "secrets/bob.key")), itertools.count(1)
+
+        async def quote(slots: int) -> None:
+            nearest = 600 + next(rounds) % 2 * 100
+            bids, asks = (
+                [Slot(Decimal(MARK + way * (nearest + slot)), LOT) for slot in range(slots)]
+                for way in (-1, 1)
+            )
+            outcome = await bob.execute(Quote(Ladder(1, "BTC-PERP", bids, asks)))
+            assert isinstance(outcome.effect, Quoted), outcome
+
+        for slots in (1, 32):
+            await latency(f"a mass quote of {2 * slots} orders", 200, partial(quote, slots))
 
         def cancel(batch: int) -> Cancel | CancelMany:
             if batch == 1:
