@@ -28,6 +28,7 @@ mod sick;
 mod stolen_gateway;
 mod stored;
 mod support;
+mod typescript;
 mod websocket;
 #[path = "../weed/mod.rs"]
 mod weed;

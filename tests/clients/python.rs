@@ -53,18 +53,17 @@ async fn the_sdk_is_served_past_sick_gateways_and_its_market_maker_outlives_dead
     pytest(&venue, &[SICK]).await;
     venue.cluster.heal(partition);
 
-    let mut maker = python();
-    let maker = maker
-        .args(["examples/market_maker.py", "--dir"])
-        .arg(venue.path())
-        .stdout(Stdio::piped())
-        .spawn()
-        .unwrap();
-    let lots = trade_while_gateways_die(&venue).await;
+    makes_a_market(&venue, python().arg("examples/market_maker.py")).await;
+}
+
+/// Runs an SDK's example while the first two gateways die.
+pub async fn makes_a_market(venue: &Venue, maker: &mut Command) {
+    let maker = maker.arg("--dir").arg(venue.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let lots = trade_while_gateways_die(venue).await;
     kill(Pid::from_raw(maker.id().unwrap() as i32), Signal::SIGINT).unwrap();
     let output = maker.wait_with_output().await.unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
     let last_fill = said.lines().rfind(|line| line.starts_with("filled")).unwrap();
     assert!(output.status.success() && last_fill.ends_with("position 0.004"), "{said}");
-    assert_maker_holds(&venue, lots).await;
+    assert_maker_holds(venue, lots).await;
 }

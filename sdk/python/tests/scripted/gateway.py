@@ -127,6 +127,8 @@ class Venue:
         self.stack, self.options, self.ahead_ms = stack, options, 0
         self.is_starting = False
         """While it is, a gateway knows of no block until a login."""
+        self.is_finalized = False
+        """What each new connection begins with."""
         self.crowd: list[str] = []
         """The public keys of senders 6, 7 and so on. Any other is sender 5."""
         self.peers: asyncio.Queue[Peer] = asyncio.Queue()
@@ -168,6 +170,7 @@ async def two_gateways(folder: Path) -> AsyncIterator[Venue]:
 
     async def accept(gateway: int, socket: ServerConnection) -> None:
         venue.peers.put_nowait(peer := Peer(gateway, socket))
+        peer.is_finalized = venue.is_finalized
         with contextlib.suppress(ConnectionClosed):
             await peer.serve(venue.ahead_ms, venue.crowd, venue.is_starting)
 

@@ -349,6 +349,11 @@ impl Peer {
         self.reader.abort();
     }
 
+    /// Hangs up. What it has read may still be taken.
+    pub fn cut(&mut self) {
+        self.tasks.abort_all();
+    }
+
     pub async fn hang_up(mut self) {
         self.tasks.shutdown().await;
     }

@@ -8,6 +8,7 @@ mod gateway;
 mod later;
 mod pauses;
 mod reads;
+mod scenarios;
 mod second;
 mod time;
 
