@@ -77,7 +77,8 @@ export class Pair {
   #first = new Pings(0);
   #second: Pings | undefined;
   #heardAt = 0;
-  #askAgainAt = 0;
+  /** When a late message last had the first gateway pinged. */
+  #askedAt = -Infinity;
   #wasLate = false;
   #beatenSince: number | undefined;
   #passed = 0;
@@ -138,9 +139,8 @@ export class Pair {
     if (time < this.reviewAt(sentAt)) return this.reviewAt(sentAt);
     const isLong = waitedMs >= patienceMs * 1.5;
     const isSuspect = isLong || time >= this.#heardAt + patienceMs / (isCancel ? 8 : 2);
-    if (isSuspect && time >= this.#askAgainAt) {
-      this.#first.dueAt = time;
-      this.#askAgainAt = time + patienceMs * 0.75;
+    if (isSuspect && time >= this.#askedAt + Math.max(patienceMs * 0.75, this.#askedAt - sentAt)) {
+      this.#first.dueAt = this.#askedAt = time;
       if (this.#second && isLong) this.#second.dueAt = time;
     }
     if (waitedMs < patienceMs) return sentAt + patienceMs;

@@ -8,6 +8,7 @@ unless the other's pings are late too.
 
 It follows the Rust SDK's `failover/pair.rs`, which explains each constant. Times are in seconds."""
 
+import math
 import random
 from dataclasses import dataclass
 from typing import Literal, TypeAlias
@@ -75,7 +76,9 @@ class Pair:
         self._saved_messages = 0
         self._first = _Pings(0)
         self._second: _Pings | None = None
-        self._heard_s = self._ask_again_s = 0.0
+        self._heard_s = 0.0
+        self._asked_s = -math.inf
+        """When a late message last had the first gateway pinged."""
         self._was_late = False
         self._beaten_since_s: float | None = None
         self._passed = self._alarm = self._nearer = 0
@@ -118,8 +121,8 @@ class Pair:
             return self.review_at_s(sent_s)
         silence_s = patience_s / (8 if is_cancel else 2)
         is_suspect = now_s >= self._heard_s + silence_s or waited_s >= patience_s * 1.5
-        if is_suspect and now_s >= self._ask_again_s:
-            self._first.due_s, self._ask_again_s = now_s, now_s + patience_s * 0.75
+        if is_suspect and now_s >= self._asked_s + max(patience_s * 0.75, self._asked_s - sent_s):
+            self._first.due_s = self._asked_s = now_s
             if self._second and waited_s >= patience_s * 1.5:
                 self._second.due_s = now_s
         if waited_s < patience_s:

@@ -1,6 +1,7 @@
 """The second gateway, which a client keeps while it trades, and the clock when replies are late."""
 
 import asyncio
+import itertools
 import contextlib
 import dataclasses
 import itertools
@@ -196,3 +197,18 @@ async def test_after_a_gateway_has_failed_another_region_is_dialled_next(tmp_pat
                 gateways=gateways, regions=dict(zip(gateways, (0, 0, 1), strict=True))
             )
             assert peer.gateway == 1
+
+
+def test_a_late_message_has_its_gateway_pinged_only_when_its_wait_has_doubled() -> None:
+    pair, pinged_s = Pair(silence_s=600), []
+    pair.take(0, "ping first")
+    pair.first_answered(0, 1, ails=False)
+    now_s: float | None = 0
+    while now_s is not None and now_s < 2:
+        again_s = pair.review(now_s, 0, is_cancel=False)
+        if pair.next()[0] <= now_s:
+            pair.take(now_s, "ping first")
+            pair.first_answered(now_s, 1, ails=False)
+            pinged_s.append(now_s)
+        now_s = again_s
+    assert len(pinged_s) > 2 and all(later >= 2 * it for it, later in itertools.pairwise(pinged_s))

@@ -373,3 +373,14 @@ test.each([
   await sender.submit({ type: "add_account" });
   expect((await venue.take()).request).toMatchObject({ action: { type: "add_account" } });
 });
+
+test("a late message has its gateway pinged only when its wait has doubled", async () => {
+  const venue = new Venue();
+  const [sender] = await venue.login();
+  await sender.submit(CANCEL);
+  const { frames } = (await venue.take()).peer;
+  const before = frames.length;
+  await pass(2000);
+  // The first comes after 75 ms.
+  expect(frames.length - before).toBeOneOf([4, 5]);
+});
