@@ -10,6 +10,9 @@
   - A look-up finds only the sender's own keys. So a resend said of an agent's link that it never ran, even if it had rested. Only the size and market were wrong.
 - **Fix:** A rejected link is gone only if it ran in a block before the cancel's, which no later event changes. A rejected repeat gives `Unknown`. An owner
   with agents, whose resend finds no such link of its own, gets `Swept`. The same script then showed no such pair.
+- **The fix's own mistake:** It asked whether the owner has agents now. Once the grant had ended, a resend again said that a filled link had
+  been stopped. Any resend that finds no link of its own now gets `Swept`, and the two queries for agents are gone. The test is the shared
+  scenario "a saved cancel never says that it stopped a link which it cannot find".
 - **Cost:** The two answers can still differ in how much they say. Of the 800, the resend got `Swept` for the first client's `Cancelled` in 68. One or the
   other got `Unknown` in 157, all of them supervisors'.
 - **Not built:** An action of rules 6 that names a chain, with the fingerprint and outcome of a plain cancel. Only that makes the answers identical. It needs

@@ -151,9 +151,9 @@ export class ChainCancel {
       if (named && !named.mayBeLive) return stoppedEarly();
       if (!isOwn) return undefined;
       const fate = await reader.fate(name.key);
-      // A look-up does not find an agent's order.
-      const mayHaveRun = async () => fate.type === "too_old" || (!link && (await this.#hasAgents()));
-      if (fate.type !== "ran") return (await mayHaveRun()) ? undefined : stoppedEarly();
+      // A look-up does not find an agent's order, and nothing shows who was an agent then.
+      const mayHaveRun = fate.type === "too_old" || (!link && fate.type !== "committed");
+      if (fate.type !== "ran") return mayHaveRun ? undefined : stoppedEarly();
       ran = fate.outcome;
     }
     const { effect } = ran;
@@ -167,13 +167,6 @@ export class ChainCancel {
         ? []
         : link && (await this.#fills(link, { ...name, sender: link.sender }, ran.height, height));
     return fills && { type: "cancelled", market: effect.market, size: minus(effect.resting, fills) };
-  }
-
-  async #hasAgents(): Promise<boolean> {
-    const { reader } = this.#origin;
-    for (const { id } of await reader.accounts())
-      if ((await reader.account(id)).grants.length > 0) return true;
-    return false;
   }
 
   /** What the order traded as it rested, before block `until`. */

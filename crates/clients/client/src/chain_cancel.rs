@@ -162,8 +162,8 @@ impl ChainCancel {
             None => match self.sender.fate(key).await.ok()? {
                 Fate::Ran { outcome, .. } => outcome,
                 Fate::TooOld => return None,
-                // A look-up does not find an agent's order.
-                _ if link.is_none() && self.has_agents().await? => return None,
+                // A look-up does not find an agent's order, and nothing shows who was an agent then.
+                Fate::Unseen | Fate::NeverRan if link.is_none() => return None,
                 Fate::Unseen | Fate::Committed { .. } | Fate::NeverRan => return Some(STOPPED_EARLY),
             },
         };
@@ -185,15 +185,6 @@ impl ChainCancel {
             }
             _ => None,
         }
-    }
-
-    async fn has_agents(&self) -> Option<bool> {
-        for account in self.sender.accounts().await.ok()? {
-            if !self.sender.account(account.id).await.ok()?.grants.is_empty() {
-                return Some(true);
-            }
-        }
-        Some(false)
     }
 
     /// How many lots the order traded as it rested, before block `until`.

@@ -145,8 +145,8 @@ class ChainCancel:
             return None
         elif isinstance(fate := await self._reader.fate(self._asked.order), Ran):
             ran = fate.outcome
-        elif isinstance(fate, TooOld) or (link is None and await self._has_agents()):
-            # A look-up does not find an agent's order.
+        elif isinstance(fate, TooOld) or (link is None and not isinstance(fate, Committed)):
+            # A look-up does not find an agent's order, and nothing shows who was an agent then.
             return None
         else:
             return _stopped_early()
@@ -166,12 +166,6 @@ class ChainCancel:
                 filled = await self._filled(link, self._asked.order, ran.height, height)
                 return None if filled is None else Cancelled(market, resting - filled)
         return None
-
-    async def _has_agents(self) -> bool:
-        for account in await self._reader.accounts():
-            if (await self._reader.account(account.id)).grants:
-                return True
-        return False
 
     async def _filled(self, link: ChainLink, key: UUID, start: int, until: int) -> Decimal | None:
         """How much the order traded as it rested, before block `until`."""
