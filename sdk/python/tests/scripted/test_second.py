@@ -1,7 +1,6 @@
 """The second gateway, which a client keeps while it trades, and the clock when replies are late."""
 
 import asyncio
-import itertools
 import contextlib
 import dataclasses
 import itertools
