@@ -2,10 +2,13 @@
 
 use std::path::Path;
 
+use ed25519_dalek::Signer;
+use serde_json::json;
+use tidewater_types::client::{CertificateHash, login_message};
 use tokio::process::Command;
 
 use crate::python::succeeds;
-use crate::support::{OUTLAST_STALLS, keep_clear_of_the_hour, room_for_a_venue};
+use crate::support::{OUTLAST_STALLS, Venue, WebSocket, keep_clear_of_the_hour, room_for_a_venue};
 
 async fn playwright(file: &str) {
     let (_turn, results) = (room_for_a_venue(), tempfile::tempdir().unwrap());
@@ -39,4 +42,17 @@ async fn it_tells_the_truth_through_faults() {
 #[tokio::test]
 async fn it_shows_the_crash() {
     playwright("crash.spec").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_login_that_a_browser_signed_for_another_site_is_of_no_use() {
+    let venue = Venue::start().await;
+    for (host, reply) in [("elsewhere.example", "login_failed"), ("127.0.0.1", "logged_in")] {
+        let ((mut socket, hello), key) = (WebSocket::connect(&venue).await, venue.key("alice"));
+        let challenge = hex::decode(hello["challenge"].as_str().unwrap()).unwrap().try_into().unwrap();
+        let signature = key.sign(&login_message(&challenge, CertificateHash::of_host(host))).to_bytes();
+        let (public_key, signature) = (hex::encode(key.verifying_key()), hex::encode(signature));
+        let login = json!({ "type": "login", "public_key": public_key, "signature": signature });
+        assert_eq!(socket.call(login).await["type"], reply);
+    }
 }

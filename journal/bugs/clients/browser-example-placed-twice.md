@@ -8,3 +8,5 @@
   says when it sees no new blocks, reconnects, and reads the volume again.
 - **Cost:** None.
 - **Test:** `a_page_places_an_order_once_and_shows_no_old_figures`, in a real browser.
+
+That page has since given way to [the trading screen](../../trading-screen.md), whose tests in `sdk/screen/tests` have these cases.

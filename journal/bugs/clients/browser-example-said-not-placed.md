@@ -12,3 +12,5 @@ the next gateway's refusal.
 **Cost.** A throttled order is tried again until its key expires.
 
 **Test.** `a_page_places_an_order_once_and_shows_no_old_figures`, in `tests/clients/browser.rs`.
+
+That page has since given way to [the trading screen](../../trading-screen.md), whose tests in `sdk/screen/tests` have these cases.

@@ -7,3 +7,5 @@
 - **Fix:** It does.
 - **Test:** The end of `a_page_lists_and_cancels_orders_and_says_what_went_wrong`.
 - **Cost:** One more query, for a key that is in doubt.
+
+That page has since given way to [the trading screen](../../trading-screen.md), whose tests in `sdk/screen/tests` have these cases.

@@ -16,3 +16,5 @@ feed that cannot resume begins at the present. Rows last as long as their orders
 **Cost.** One more request for each list.
 
 **Test.** The last four tests in `tests/clients/browser.rs`.
+
+That page has since given way to [the trading screen](../../trading-screen.md), whose tests in `sdk/screen/tests` have these cases.

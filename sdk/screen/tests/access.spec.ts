@@ -92,17 +92,23 @@ test("the owner authorises by a command, and revokes", async ({ ui, page, venue,
   await expect(venue.run("authorise", ...words.slice(-1), "--as", "alice")).rejects.toThrow(
     "made for another owner",
   );
-  const { trader: agent } = JSON.parse(await venue.run(...words, "--as", trader.name, "--json")) as {
+  const { trader: agent, supervisor } = JSON.parse(
+    await venue.run(...words, "--as", trader.name, "--json"),
+  ) as {
     trader: number;
+    supervisor: number;
   };
   await ui.awaitAccount(trader.account);
   await ui.place("Limit", "Buy", { Price: "99", Size: "1" });
   await expect(await ui.rows("Open orders")).toHaveCount(1);
 
-  await venue.run("retire-key", String(agent), "--as", trader.name);
+  await venue.run("revoke", String(agent), "--account", String(trader.account), "--as", trader.name);
   await expect(ui.notices).toContainText("no longer takes this browser's keys");
   await expect(page.getByRole("table", { name: "Open orders" })).toHaveCount(0);
   await expect(ui.button("Connect to trade")).toBeVisible();
+
+  await venue.run("revoke", String(supervisor), "--account", String(trader.account), "--as", trader.name);
+  await expect.poll(async () => (await trader.owner.account(trader.account)).grants).toEqual([]);
 });
 
 test("the demo has room for one more browser, however many came before", async ({ ui, page, venue }) => {

@@ -8,7 +8,7 @@ import { type Screen, test } from "./screen";
 
 /** Stands between the page and its gateways. */
 async function intercept(page: Page) {
-  const wire = { losesOrders: false, losesAnswers: false, keys: new Set<string>() };
+  const wire = { losesOrders: false, losesAnswers: false, spoilsPrices: false, keys: new Set<string>() };
   await page.routeWebSocket(/v1\/ws/, (browser) => {
     const gateway = browser.connectToServer();
     browser.onMessage((text) => {
@@ -20,7 +20,8 @@ async function intercept(page: Page) {
       const orders = requests.filter((it) => it.action?.type === "place");
       for (const { key } of orders) wire.keys.add(key);
       const passed = requests.filter((it) => !(wire.losesOrders && orders.includes(it)));
-      if (passed.length > 0) gateway.send(JSON.stringify(passed));
+      if (passed.length > 0)
+        gateway.send(JSON.stringify(passed).replace(/"price":"\d+/, wire.spoilsPrices ? "$&.123" : "$&"));
     });
     gateway.onMessage((text) => {
       const replies = [JSON.parse(String(text))].flat() as { type: string; answer?: { type: string } }[];
@@ -59,6 +60,32 @@ test("an order whose answer is lost is in doubt, also after a reload, and runs o
   await expect(await ui.rows("Messages")).toContainText(["Filled 1"]);
   expect(wire.keys.size).toBe(1);
   expect((await trader.owner.account(trader.account)).positions).toMatchObject([{ size: "1" }]);
+});
+
+test("an invalid order whose refusal is lost does not stay in doubt", async ({
+  ui,
+  page,
+  venue,
+  trader,
+  market,
+}) => {
+  const wire = await intercept(page);
+  await ui.open(venue.screen, trader, market);
+  wire.spoilsPrices = wire.losesAnswers = true;
+  await ui.place("Limit", "Buy", { Price: "99", Size: "1" });
+  await expect(ui.outcome).toContainText("In doubt");
+  wire.losesAnswers = false;
+  await expect(await ui.rows("Messages")).toContainText([/It did not run|never will run/]);
+  await ui.place("Limit", "Buy", { Price: "99", Size: "1" });
+  await expect((await ui.rows("Messages")).first()).toContainText(/Refused: .*99\.123.*It did not run\./);
+});
+
+test("a page that reaches no gateway says what may be wrong", async ({ ui, page, venue }) => {
+  await page.routeWebSocket(/v1\/ws/, (socket) => socket.close());
+  await page.goto(`${venue.screen}/?account=999`);
+  await expect(ui.notices).toContainText(
+    "They may be down, or this browser may not trust their certificates.",
+  );
 });
 
 test("an order that never arrives ends as expired", async ({ ui, page, venue, trader, market }) => {

@@ -42,10 +42,14 @@ pub struct Files {
 
 impl Files {
     pub fn of(cluster: &ClusterFile) -> Self {
-        if let Some(folder) = std::env::var_os(VARIABLE) {
-            return Self { places: vec![folder.into()], checkout: None };
+        match std::env::var_os(VARIABLE).filter(|it| !it.is_empty()) {
+            Some(folder) => Self { places: vec![folder.into()], checkout: None },
+            None => Self::of_binary(std::env::current_exe().ok(), cluster),
         }
-        let released = std::env::current_exe().ok().map(|binary| binary.with_file_name(RELEASED));
+    }
+
+    fn of_binary(binary: Option<PathBuf>, cluster: &ClusterFile) -> Self {
+        let released = binary.map(|binary| binary.with_file_name(RELEASED));
         // On a deployed host, the path of somebody's checkout is no place to take a page from.
         let checkout = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3);
         let checkout = checkout.filter(|it| cluster.emulate && it.is_dir());
@@ -102,8 +106,12 @@ pub fn router(files: Files, gateways: Vec<String>, is_demo: bool) -> Router {
         }))
 }
 
-/// A gateway's screen connects where it was loaded from, and otherwise to the other public gateways.
 pub fn router_of_gateway(cluster: &ClusterFile, id: GatewayId) -> Router {
+    router(Files::of(cluster), gateways_for(cluster, id), false)
+}
+
+/// A gateway's screen connects where it was loaded from, and otherwise to the other public gateways.
+fn gateways_for(cluster: &ClusterFile, id: GatewayId) -> Vec<String> {
     let others = cluster.gateway_ids().filter(|&other| other != id).map(|other| cluster.gateway(other));
     let mut gateways = vec!["/".to_owned()];
     for url in others.filter(|it| !it.private).map(public_url) {
@@ -111,10 +119,50 @@ pub fn router_of_gateway(cluster: &ClusterFile, id: GatewayId) -> Router {
             gateways.push(url);
         }
     }
-    router(Files::of(cluster), gateways, false)
+    gateways
 }
 
 fn public_url(gateway: &Gateway) -> String {
     let named = gateway.names.first().and_then(|name| Address::new(name, gateway.http.port()).ok());
     format!("https://{}", named.as_ref().unwrap_or(&gateway.http))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tidewater_config::{Edit, Folder, HostList};
+
+    use super::*;
+
+    fn deployed(folder: &Path) -> ClusterFile {
+        let hosts = HostList::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../deploy/hosts.toml"))
+            .unwrap();
+        hosts.provision_replacing(&Folder::new(folder), &Edit::default()).unwrap().0
+    }
+
+    #[test]
+    fn a_page_learns_of_the_public_gateways_by_their_names_and_of_no_private_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut cluster = deployed(folder.path());
+        cluster.gateways[1].names = vec!["trade.example.com".into()];
+        let named = format!("https://trade.example.com:{}", cluster.gateways[1].http.port());
+        let unnamed = format!("https://{}", cluster.gateways[2].http);
+        assert_eq!(gateways_for(&cluster, GatewayId(0)), ["/", &named, &unnamed]);
+    }
+
+    #[test]
+    fn a_deployed_gateway_takes_files_only_from_beside_its_binary() {
+        let folder = tempfile::tempdir().unwrap();
+        let (cluster, beside) = (deployed(folder.path()), folder.path().join("tidewater-screen"));
+        let binary = Some(folder.path().join("tidewater"));
+        let files = Files::of_binary(binary.clone(), &cluster);
+        assert_eq!((files.places.len(), files.find()), (1, None));
+
+        fs::create_dir(&beside).unwrap();
+        fs::write(beside.join("index.html"), "").unwrap();
+        assert_eq!(files.find(), Some(&*beside));
+        let local = Files::of_binary(binary, &ClusterFile { emulate: true, ..cluster });
+        assert_eq!((local.places.len(), local.find()), (2, Some(&*beside)));
+    }
 }

@@ -132,6 +132,6 @@ export function reportState(state: MessageState, action?: Action): Report {
 export function reportFate(fate: api.Fate): Report | undefined {
   if (fate.type === "ran") return reportOutcome(fate.outcome);
   if (fate.type === "too_old")
-    return bad("The venue no longer knows this key. Look in the order history to see whether it ran.");
+    return bad("This page cannot find out. Look in the order history to see whether it ran.");
   return fate.type === "never_ran" ? EXPIRED : undefined;
 }

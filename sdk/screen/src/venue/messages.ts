@@ -1,6 +1,7 @@
 /** All that this tab has sent, and what became of it. One whose fate is unknown is looked up, also after a reload. */
 
 import { useSyncExternalStore } from "react";
+import { type api, QueryFailed } from "tidewater-perps";
 
 import { eventsOf } from "../trading/events";
 import { type Report, reportFate, reportState, UNKNOWN_FATE } from "../trading/reports";
@@ -90,12 +91,21 @@ export function events({ account, trader }: Desk): Source<never> {
     });
 }
 
+const FORGOTTEN: api.Fate = { type: "too_old" };
+
+function ifEpochEnded(error: unknown): api.Fate {
+  if (error instanceof QueryFailed && error.problem.code === "epoch_ended") return FORGOTTEN;
+  throw error;
+}
+
 export async function lookUpDoubts({ account, trader, supervisor }: Desk): Promise<void> {
   for (const { id, key, sender } of messages.filter(
     (it) => it.account === account && isOpen(it) && !it.isSending,
   )) {
     const asker = [trader, supervisor].find((it) => it.id === sender);
-    const report = asker && key ? reportFate(await asker.fate(key)) : undefined;
+    // Only the key that sent a message can ask for its fate, and only in the same epoch.
+    const fate = asker && key ? await asker.fate(key).catch(ifEpochEnded) : FORGOTTEN;
+    const report = reportFate(fate);
     if (report) change(id, { report });
   }
 }

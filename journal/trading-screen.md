@@ -1,0 +1,68 @@
+# A trading screen that gateways serve
+
+## The problem
+
+People who trade by hand had one sample page: a single market, raw JSON, and a box for the secret key. It spoke the API itself,
+and so had its own bugs in retries, keys and lists. It needed a certificate warning to be clicked away even on a local venue.
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+## Where the files live
+
+| option | for | against |
+|---|---|---|
+| Built by `build.rs` | One command | `cargo install` would need Node |
+| Committed as built | One command, and no Node | Minified, fetched code in the repository |
+| Embedded if they exist at compile time | One file to deploy | Whoever builds the screen second waits minutes for Rust again, and two binaries of one commit differ |
+| **Found at run time** | Either order works, with no restart | A release is a binary and a folder |
+
+A binary knows the checkout that it was built from, but only a venue on one machine looks there. On a deployed host, somebody
+else might be able to create that path.
+
+The files have no hash in their names. Behind a load balancer during an upgrade, a hashed script would be missing at every
+gateway of the other release.
+
+## The demo's shortcut
+
+A switch in the gateway would be one setting away from a deployed venue. So the shortcut is a server inside `up`, which already
+refuses a deployed folder. It does not hand out alice's secret. It does for the page what `tidewater authorise` does, so the demo
+runs the same code for keys as a real venue. It passes WebSockets on to all seven gateways, so killing one shows a real failover.
+
+## Two keys for a browser
+
+The first plan was one agent key. But an agent cancels only its own orders, so an owner could not have cancelled an order from the
+command line, or one of its bot's. A grant is either a trader's or a supervisor's, and a grant for both would change the rules.
+So a browser has one key of each kind. The cost is that an account has room for 16 browsers, and that a browser cannot amend others' orders.
+
+The grants do not expire, because expiry removes the agent's orders, and with them the stops that protect a position.
+
+## Staying true
+
+The sample page had shown false lists after an outage and after a restore. The screen never applies records to a list. It takes the
+account's feed only as a sign that something changed, and reads the list again, at most four times a second. When a feed is
+interrupted, its panel turns grey and begins afresh, although the SDK could resume it. That costs queries: two for each reading of the
+open orders, and one every 5 s at rest.
+
+A connection can be well while the venue makes no blocks, so "live" also needs a new height within 3 s. A client never reads a block
+older than one that it has seen, so it would wait for ever at a new venue. One that is out of touch for 8 s is therefore replaced.
+
+## Cost and liquidation price
+
+The venue has no query for "what if". The screen repeats its margin rules in exact decimals, and tests compare what it foretold with what
+the venue then reports: to the cent and the tick, for cross and isolated positions that are opened, added to, reduced and reversed, with tiers
+and a holder's own fees. A query in the engine would keep the rule in one place, but would cost an executor some work at each keystroke.
+
+## What went wrong
+
+- The largest size counted an isolated position's margin toward reversing it. The venue does not, and rejected the order.
+- The account's tabs were rebuilt when the login finished, which threw away a tab that had just been chosen. Only a run on a
+  busy machine was slow enough to show it.
+- The manual first said to end a browser with `retire-key`. A retired key keeps its grant, and so one of the 16 places. `revoke` frees it.
+- A change of market drew once more on the chart that had just been removed.
+- A banner for "not live" pushed the page down, and so moved buttons under the pointer. It now has a place of its own in the header.
+
+## Smoothness
+
+`benches/frames.ts` watched the first market during `signal-burst`, once, with a development build on a shared 32-core machine. The venue
+was overloaded, and its cancels had a p99 of 1.5 s. The page drew 1,213 frames in 20.2 s, with a median gap of 17 ms, a p99 of 22 ms and at
+most 35 ms. No account was open. A test covers one with up to 1,500 orders, but counts elements and does not time them.
