@@ -25,6 +25,8 @@ mod plans;
 #[cfg(test)]
 mod recovery;
 #[cfg(test)]
+mod retry_storms;
+#[cfg(test)]
 mod short_shard;
 #[cfg(test)]
 mod stages;

@@ -22,6 +22,13 @@ impl Nemesis {
         self.back_up(world);
         let lead_us = world.random.random_range(100 * MS..400 * MS);
         world.run_for(lead_us)?;
+        let fault = self.begin_mild(world);
+        world.run_for(SPAN_US + AFTER_US)?;
+        Ok(fault)
+    }
+
+    /// Strikes a region, a replica or a worker now, and returns at once.
+    pub fn begin_mild(&mut self, world: &mut World) -> Fault {
         let (replica, regions) = (replicas(world, 1)[0], world.scenario.layout.regions);
         let region: Vec<_> =
             ReplicaId::all().filter(|other| regions[other.index()] == regions[replica.index()]).collect();
@@ -31,9 +38,7 @@ impl Nemesis {
             1 => Target::workers(world, &[replica], shard),
             _ => Target::replicas(world, &[replica]),
         };
-        let fault = self.afflict(world, target, SPAN_US);
-        world.run_for(SPAN_US + AFTER_US)?;
-        Ok(fault)
+        self.afflict(world, target, SPAN_US)
     }
 
     /// Strikes two or three workers of one shard, together or in quick succession. Mostly they are the
