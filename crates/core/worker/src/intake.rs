@@ -1,20 +1,25 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
+use std::io;
+
 use tidewater_admission::{Admission, Admitted, Offer, Twin};
 use tidewater_policy::bucket::Bucket;
 use tidewater_policy::planted::Bug;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
-use tidewater_types::peer::{Decline, Refused, Submission};
+use tidewater_types::packed::PackedBatch;
+use tidewater_types::peer::{Decline, KeyGroup, Refused, Submission};
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, SenderId, Shard};
+use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, SenderId, Shard, UnixMillis};
 
 use crate::author::Author;
+use crate::contents::Contents;
 use crate::delayed_retries::DelayedRetries;
-use crate::filter::DuplicateFilter;
+use crate::filter::{DuplicateFilter, Removed};
 use crate::second_attempts::SecondAttempts;
 use crate::timing::Timing;
+use crate::unindexed::Unindexed;
 use crate::watermark::Arrivals;
 
 /// Trials use no share, so this bounds them: enough for hundreds of gateways at once.
@@ -27,7 +32,11 @@ pub struct Intake {
     pub admission: Admission,
     pub authors: [Author; 3],
     pub arrivals: Arrivals,
-    pub filter: DuplicateFilter,
+    /// Of the heavy lane's next batch.
+    pub contents: Contents,
+    pub unindexed: Unindexed,
+    filter: DuplicateFilter,
+    replica: ReplicaId,
     pub duplicates: u64,
     /// Copies that this worker passed on, and the engine refused.
     pub refused: u64,
@@ -46,6 +55,9 @@ impl Intake {
             authors: LaneKind::ALL.map(author),
             arrivals: Arrivals::default(),
             filter: DuplicateFilter::new(incarnation.0),
+            contents: Contents::default(),
+            unindexed: Unindexed::new(),
+            replica,
             duplicates: 0,
             refused: 0,
             delayed_retries: DelayedRetries::new(layout, replica),
@@ -82,7 +94,9 @@ impl Intake {
             }
             return Ok(());
         }
-        let print = self.filter.print(entry.key, &self.scratch);
+        let (group, print) =
+            (KeyGroup::of(entry.sender, entry.key), self.filter.print(entry.key, &self.scratch));
+        self.meet(now_us, group, self.replica);
         if !copy.insist && self.filter.turns_away(entry.key, print) {
             if self.filter.attempts(entry.key, print) < MOST_ATTEMPTS
                 && self.second_attempts.allow(now_us, copy.holder, self.scratch.len() as u64)
@@ -106,6 +120,7 @@ impl Intake {
                 Ok(Admitted::Light) => {}
                 Ok(Admitted::Heavy) => {
                     kind = LaneKind::Heavy;
+                    self.contents.add(group);
                     Routed::rewrite(&mut self.scratch, Attempt { is_heavy: true, ..attempt });
                 }
                 // The engine runs a cancel that is too old to refuse, and only it knows which are.
@@ -122,23 +137,66 @@ impl Intake {
         Ok(())
     }
 
-    /// Learns the entries of another replica's batch.
-    pub fn observe(&mut self, now_us: Micros, batch: &Batch) {
-        for (key, entry) in entries(batch) {
-            let print = self.filter.print(key, entry);
-            if let Some(is_own) = self.filter.insert(key, print, false)
-                && let Ok(Routed { attempt, entry, .. }) = borsh::from_slice(entry)
-                && let Some(class) = entry.action.class()
-                && !(entry.action.is_pull() || attempt.is_some_and(|it| it.is_repeat))
-            {
-                let twin = Twin { sender: entry.sender, class, cost: entry.action.cost(), is_own };
-                self.admission.note_twin(batch.lane.replica, twin);
+    /// Learns the entries of another replica's batch, now or once they matter.
+    pub fn observe(&mut self, now_us: Micros, packed: &PackedBatch) -> io::Result<()> {
+        if !self.unindexed.keep(packed) {
+            let batch = packed.unpack()?;
+            for (key, entry) in entries(&batch) {
+                self.meet(now_us, KeyGroup::of(Routed::content(entry).0, key), batch.lane.replica);
+                self.index(now_us, batch.lane.replica, key, entry);
             }
-            self.delayed_retries.observe(now_us, print);
+        }
+        Ok(())
+    }
+
+    /// Readies the filter for a key of this group that has come through `replica`.
+    #[inline]
+    fn meet(&mut self, now_us: Micros, group: KeyGroup, replica: ReplicaId) {
+        for packed in self.unindexed.meet(group, replica) {
+            self.index_late(now_us, &packed);
         }
     }
 
-    /// The same for one that is committed already, and so is no longer demand.
+    #[cold]
+    fn index_late(&mut self, now_us: Micros, packed: &PackedBatch) {
+        let replica = packed.0.lane.replica;
+        match packed.unpack() {
+            Ok(batch) => entries(&batch).for_each(|(key, entry)| self.index(now_us, replica, key, entry)),
+            Err(error) => {
+                tracing::warn!(%error, lane = ?packed.0.lane, "cannot filter the retries of a batch")
+            }
+        }
+    }
+
+    #[inline]
+    fn index(&mut self, now_us: Micros, from: ReplicaId, key: Key, entry: &[u8]) {
+        let print = self.filter.print(key, entry);
+        if let Some(is_own) = self.filter.insert(key, print, false)
+            && let Ok(Routed { attempt, entry, .. }) = borsh::from_slice(entry)
+            && let Some(class) = entry.action.class()
+            && !(entry.action.is_pull() || attempt.is_some_and(|it| it.is_repeat))
+        {
+            let twin = Twin { sender: entry.sender, class, cost: entry.action.cost(), is_own };
+            self.admission.note_twin(from, twin);
+        }
+        self.delayed_retries.observe(now_us, print);
+    }
+
+    /// Takes one attempt out of the filter, which must have read it first.
+    fn remove(&mut self, now_us: Micros, sender: SenderId, key: Key) -> Removed {
+        for packed in self.unindexed.take(KeyGroup::of(sender, key)) {
+            self.index_late(now_us, &packed);
+        }
+        self.filter.remove(sender, key)
+    }
+
+    /// Forgets the keys whose deadline has passed.
+    pub fn advance(&mut self, venue_time: UnixMillis) {
+        self.filter.advance(venue_time);
+        self.unindexed.advance(venue_time);
+    }
+
+    /// Learns the entries of a batch that is committed already, and so is no longer demand.
     pub fn learn(&mut self, batch: &Batch) {
         entries(batch)
             .for_each(|(key, entry)| _ = self.filter.insert(key, self.filter.print(key, entry), false));
@@ -149,7 +207,7 @@ impl Intake {
         if Bug::KeepRefusedKeys.is_planted() {
             return None;
         }
-        let removed = self.filter.remove(refused.sender, refused.key);
+        let removed = self.remove(now_us, refused.sender, refused.key);
         self.admission.note_refused(now_us, refused, removed.is_own);
         self.second_attempts.note_refused(now_us, refused.holder);
         self.refused += u64::from(removed.is_own);
@@ -157,8 +215,8 @@ impl Intake {
     }
 
     /// The batch will never be committed, so a retry of one of its entries is no duplicate.
-    pub fn forget(&mut self, batch: &Batch) {
-        entries(batch).for_each(|(key, entry)| _ = self.filter.remove(Routed::content(entry).0, key));
+    pub fn forget(&mut self, now_us: Micros, batch: &Batch) {
+        entries(batch).for_each(|(key, entry)| _ = self.remove(now_us, Routed::content(entry).0, key));
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod author;
 mod batch_store;
+mod contents;
 mod delayed_retries;
 mod fetches;
 mod filter;
@@ -18,6 +19,7 @@ mod repair;
 mod second_attempts;
 mod settings;
 mod timing;
+mod unindexed;
 mod watermark;
 mod worker;
 

@@ -14,6 +14,7 @@ use tidewater_types::peer::{
     BYTES_PER_PART, Decline, LaneProgress, Message, Progress, Receipt, Refused, Submission, ToExecutor,
     ToGateway, ToPrimary, ToWorker,
 };
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
@@ -79,6 +80,8 @@ pub struct Worker {
     /// Whether its replica is cut off, as they have been told too.
     is_cut_off: bool,
     is_draining: bool,
+    /// Every peer can read [`ToWorker::Contents`].
+    lists_contents: bool,
     /// Whether its shard has had holders since it started. `None` until its primary has spoken.
     has_had_holders: Option<bool>,
     linked_peers: BTreeSet<ReplicaId>,
@@ -133,6 +136,7 @@ impl Worker {
             health_told: None,
             is_cut_off: false,
             is_draining: false,
+            lists_contents: false,
             has_had_holders: None,
             linked_peers: BTreeSet::new(),
             dialled: false,
@@ -198,6 +202,11 @@ impl Worker {
                     self.receive(now_us, &batch, list_price, true)?;
                 }
                 self.repair.note_batch(now_us, &batch.0, &self.batch_store);
+            }
+            (NodeId::Worker(..), ToWorker::Contents { lane, seq, groups }) => {
+                if !self.batch_store.has(lane, seq) {
+                    self.intake.unindexed.note_contents(lane, seq, groups);
+                }
             }
             (NodeId::Worker(source, _), ToWorker::Fetched { lane, batches }) => {
                 self.repair.note_answer(now_us, source, lane, &batches);
@@ -274,7 +283,10 @@ impl Worker {
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
-            (NodeId::Primary(_), ToWorker::Require(rules)) => out.require(rules),
+            (NodeId::Primary(_), ToWorker::Require(rules)) => {
+                self.lists_contents |= rules >= Rules::V6;
+                out.require(rules)
+            }
             (NodeId::Primary(_), ToWorker::Returned(batch)) => {
                 self.receive(now_us, &PackedBatch::of(&batch), 0, false)?
             }
@@ -339,7 +351,7 @@ impl Worker {
             tracing::warn!(?lane, seq = tip.seq, "dropped a batch of another shard");
         } else if self.batch_store.store(packed)? && current {
             if !self.has_ended(lane) {
-                self.intake.observe(now_us, &packed.unpack()?);
+                self.intake.observe(now_us, packed)?;
             }
             self.pass_on(packed, list_price);
         }
@@ -351,7 +363,7 @@ impl Worker {
     }
 
     /// A lane may end before its last batches are certified. Their retries must not wait for them.
-    fn forget_stranded(&mut self, lanes: &[LaneProgress]) -> io::Result<()> {
+    fn forget_stranded(&mut self, now_us: Micros, lanes: &[LaneProgress]) -> io::Result<()> {
         for listed in lanes.iter().filter(|listed| listed.has_ended) {
             let stranded = listed.proposed + 1..=self.batch_store.tip(listed.lane);
             if !stranded.is_empty() && !self.has_ended(listed.lane) {
@@ -359,7 +371,7 @@ impl Worker {
                     self.batch_store
                         .read(listed.lane, seq..=seq, 0)?
                         .iter()
-                        .for_each(|it| self.intake.forget(it));
+                        .for_each(|it| self.intake.forget(now_us, it));
                 }
             }
         }
@@ -390,9 +402,9 @@ impl Worker {
         self.intake.arrivals.note_front(now_us, progress.front, &self.timers);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
-        self.intake.filter.advance(progress.time);
+        self.intake.advance(progress.time);
         self.settings.committed_time = progress.time;
-        self.forget_stranded(&progress.lanes)?;
+        self.forget_stranded(now_us, &progress.lanes)?;
         self.batch_store.prune(&progress)?;
         // Lanes never open twice.
         let is_listed = |own| progress.lanes.iter().any(|listed| listed.lane == own);
@@ -446,6 +458,10 @@ impl Worker {
                 let (packed, list_price) = author.cut(now_us, since, watermark);
                 self.intake.timing.cut(now_us, packed.0.lane.kind, packed.0.tip.seq);
                 if kind == LaneKind::Heavy as usize {
+                    if let Some(groups) = self.intake.contents.take().filter(|_| self.lists_contents) {
+                        let (lane, seq) = (packed.0.lane, packed.0.tip.seq);
+                        out.multicast(self.peers(), ToWorker::Contents { lane, seq, groups });
+                    }
                     self.heavy_queue.push(now_us, packed, list_price);
                     self.send_heavy_batches(now_us, out)?;
                 } else {
@@ -706,6 +722,7 @@ impl Machine for Worker {
         status.add("missing_batches", &[], missing as f64);
         self.intake.arrivals.gateways.report(&mut status);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
+        status.add("unindexed_batches", &[], self.intake.unindexed.len() as f64);
         status.add("refused_by_engine_total", &[], self.intake.refused as f64);
         status.add("log_whole", &[], self.batch_store.is_trusted().into());
         status.add("log_bytes", &[], self.batch_store.disk_bytes() as f64);

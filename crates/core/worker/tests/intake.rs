@@ -5,7 +5,7 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed, Tip};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{
-    Decline, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker,
+    Decline, KeyGroup, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker,
 };
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Budgets, Layout, Policy};
@@ -469,4 +469,103 @@ fn a_batch_that_is_fetched_after_its_commit_makes_retries_duplicates_too() {
     let batches = vec![Batch::new(lane, 0, first, None, body.into())];
     give(worker, PEERS_WORKER, ToWorker::Fetched { lane, batches });
     assert!(is_duplicate(worker, 2));
+}
+
+/// The first batch of a peer's heavy lane, after the list of its contents.
+fn receive_listed(worker: &mut Worker, peer: ReplicaId, entries: &[Entry]) {
+    let (lane, mut body) = (lane(peer, LaneKind::Heavy), Vec::new());
+    for entry in entries {
+        Routed::write((GatewayId(0), Stamp(0), None), entry, None, &mut body).unwrap();
+    }
+    let groups = entries.iter().map(|it| KeyGroup::of(it.sender, it.key)).collect();
+    let batch = PackedBatch::of(&Batch::new(lane, 0, Tip::default(), None, body.into()));
+    give(worker, NodeId::Worker(peer, Shard(0)), ToWorker::Contents { lane, seq: 1, groups });
+    give(worker, NodeId::Worker(peer, Shard(0)), ToWorker::Batch { batch, list_price: 1 });
+}
+
+fn unindexed(worker: &Worker) -> f64 {
+    worker.status(NOW).metrics.iter().find(|it| it.name == "unindexed_batches").unwrap().value
+}
+
+fn with_a_listed_batch() -> Worker {
+    let mut worker = restarted_worker();
+    tell(&mut worker, NodeId::Executor(ME), false);
+    receive_listed(&mut worker, PEER, &[cancel(1), cancel(2)]);
+    assert_eq!(unindexed(&worker), 1.0);
+    worker
+}
+
+#[test]
+fn a_listed_batch_is_indexed_only_for_a_copy_that_it_may_hold() {
+    let worker = &mut with_a_listed_batch();
+    let older = Key::new(NOW.wall_ms - KeyGroup::SPAN_MS, 1);
+    assert_eq!(submit(worker, Entry { sender: SenderId(3), ..cancel(1) }), None);
+    assert_eq!(submit(worker, Entry { key: older, ..cancel(1) }), None);
+    assert_eq!(unindexed(worker), 1.0);
+    assert_eq!([1, 2, 3].map(|number| is_duplicate(worker, number)), [true, true, false]);
+    assert_eq!(unindexed(worker), 0.0);
+}
+
+#[test]
+fn listed_batches_of_two_replicas_are_indexed_if_they_may_hold_the_same_key() {
+    let worker = &mut with_a_listed_batch();
+    receive_listed(worker, ReplicaId(2), &[Entry { sender: SenderId(3), ..cancel(1) }]);
+    assert_eq!(unindexed(worker), 2.0);
+    receive_listed(worker, ReplicaId(3), &[cancel(3)]);
+    assert_eq!(unindexed(worker), 1.0);
+}
+
+#[test]
+fn a_refusal_frees_a_key_of_a_batch_that_was_not_indexed() {
+    let worker = &mut with_a_listed_batch();
+    let ToWorker::Refused(mut refusals) = refusal_of(1) else { unreachable!() };
+    // Its own holder's retries would pass as second attempts.
+    refusals[0].holder = HolderId(9);
+    give(worker, NodeId::Executor(ME), ToWorker::Refused(refusals));
+    assert_eq!([1, 2].map(|number| is_duplicate(worker, number)), [false, true]);
+}
+
+#[test]
+fn a_listed_batch_that_its_lane_ended_without_turns_no_retry_away() {
+    let (worker, mut progress) = (&mut with_a_listed_batch(), first_committed(true));
+    let ended = &mut progress.lanes[3];
+    (ended.lane.kind, ended.committed, ended.proposed) = (LaneKind::Heavy, Some(0), 0);
+    give(worker, NodeId::Primary(ME), ToWorker::Progress(progress.into()));
+    assert!(!is_duplicate(worker, 1));
+}
+
+#[test]
+fn a_listed_batch_is_kept_until_its_keys_deadlines() {
+    let worker = &mut with_a_listed_batch();
+    for (after_ms, kept) in [(key::KEY_LIFETIME_MS, 1.0), (key::KEY_LIFETIME_MS + 200, 0.0)] {
+        let progress = Progress { time: NOW.wall_ms + after_ms, ..first_committed(false) };
+        give(worker, NodeId::Primary(ME), ToWorker::Progress(progress.into()));
+        assert_eq!(unindexed(worker), kept);
+    }
+}
+
+#[test]
+fn a_heavy_batch_is_listed_only_once_every_peer_can_read_that() {
+    for (rules, is_listed) in [(seal::Rules::V5, false), (seal::Rules::V6, true)] {
+        let (worker, mut out) = (&mut restarted_worker(), Outbox::default());
+        tell(worker, NodeId::Executor(ME), false);
+        // A holder is light while it keeps to its floor, which is a part of this.
+        give(
+            worker,
+            NodeId::Executor(ME),
+            ToWorker::Policy(Policy { capacity: 20_000, ..Policy::default() }),
+        );
+        give(worker, NodeId::Primary(ME), ToWorker::Require(rules));
+        worker.poll(NOW, &mut Outbox::default()).unwrap();
+        (0..2_000).for_each(|number| assert_eq!(submit(worker, cancel(number)), None));
+        worker.poll(NOW, &mut out).unwrap();
+        let lists = out.0.into_iter().filter_map(|command| match command {
+            Command::Multicast(_, Message::Worker(ToWorker::Contents { lane, seq, groups })) => {
+                Some((lane.kind, seq, groups))
+            }
+            _ => None,
+        });
+        let list = (LaneKind::Heavy, 1, vec![KeyGroup::of(SenderId(2), cancel(0).key)]);
+        assert_eq!(Vec::from_iter(lists), Vec::from_iter(is_listed.then_some(list)));
+    }
 }

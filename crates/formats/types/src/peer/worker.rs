@@ -10,7 +10,7 @@ use crate::login::Signatory;
 use crate::packed::PackedBatch;
 use crate::seal::Rules;
 use crate::venue::Policy;
-use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
+use crate::{Class, Entry, Height, HolderId, Key, Micros, REPLICAS, SenderId, Shard, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToWorker {
@@ -58,9 +58,29 @@ pub enum ToWorker {
     /// From a gateway, under rules 6: copies that a worker passed, and whose outcomes say that the engine throttled them.
     /// They are shown, and decide nothing.
     Throttled(Vec<Shed>),
+    /// From a batch's author, under rules 6: every key in that batch belongs to one of these groups. It is sent ahead of the
+    /// batch, and may be lost or overtaken.
+    Contents { lane: LaneId, seq: u64, groups: Vec<KeyGroup> },
 }
 
 pub const SETTINGS_HOLD_US: Micros = 100_000;
+
+/// The keys that one sender made within one span of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct KeyGroup {
+    /// When the span begins.
+    pub time: UnixMillis,
+    pub sender: SenderId,
+}
+
+impl KeyGroup {
+    pub const SPAN_MS: u64 = 8;
+
+    #[inline]
+    pub fn of(sender: SenderId, key: Key) -> Self {
+        Self { time: key.created() / Self::SPAN_MS * Self::SPAN_MS, sender }
+    }
+}
 
 /// What a gateway knows of why its watermarks come late.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

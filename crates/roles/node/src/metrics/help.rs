@@ -159,6 +159,7 @@ trading_reopening            1 while orders may rest, and none trades
 trading_stopped              1 while the operator has stopped trading, or has yet to confirm the clock
 trading_unconfirmed_clock    1 while only cancels run, until the operator confirms a leap of the clock
 turn_lateness_seconds        How late this worker's turns run, for want of CPU
+unindexed_batches            Peers' heavy batches that the duplicate filter has had no need to read
 wall_clock_seconds           The host's clock, as Unix time
 venue_time_seconds           The venue's clock at the newest commit, as Unix time
 vertices                     Vertices that this primary has sent
