@@ -91,7 +91,7 @@ pub(crate) fn run(
         public.take_renewal().inspect(|hashes| gateway.set_certificates(hashes));
         sockets.admit(now, driver.net.registry(), &mut gateway);
         sockets.notice(now, driver.net.unseen_since_us(), driver.net.ready());
-        let (unread, unbridged) = (sockets.read(now, &mut gateway), bridged.read(now, &mut gateway));
+        let (unread, unbridged) = (sockets.read(now, mono_us, &mut gateway), bridged.read(now, &mut gateway));
         bridged.relieve(now.mono_us, api.lag_us(), &mut gateway);
         if !sockets.has_quiet_input() {
             caught_up_us = read_at_us;
@@ -115,7 +115,7 @@ pub(crate) fn run(
             .timed_replies()
             .for_each(|(connection, class)| sockets.time_reply(connection, class, heard_us));
         bridged.review(now, &mut gateway);
-        if sockets.write(now, &mut gateway) || unread || unbridged {
+        if sockets.write(now, mono_us, &mut gateway) || unread || unbridged {
             deadline_us = 0;
         }
         if is_drained && !sockets.has_output() {

@@ -1,5 +1,5 @@
-//! Clients' sockets. Reading and writing each have a budget for one turn of the loop and a few queues,
-//! so that no noisy connection, crowd of feeds or flood over many sockets keeps a quiet sender waiting.
+//! Clients' sockets. Reading and writing each have a few queues, and each queue has a share of a turn's time. So no noisy
+//! connection, crowd of feeds or flood over many sockets keeps a quiet sender waiting, and no crowd of quiet ones a maker.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,8 +23,6 @@ use super::{acceptor, backends};
 
 /// One read: about 350 cancels.
 pub const READ_BYTES: usize = 16 * 1024;
-/// A system call costs about as much as handling this many bytes.
-const CALL_BYTES: usize = 1024;
 const FIRST: usize = 0;
 const SECOND: usize = 1;
 /// The queue of connections that have had a copy throttled in the last [`THROTTLED_US`].
@@ -37,16 +35,13 @@ const VISITORS: usize = 4;
 /// The queue of connections that were in the first with more than [`BULKY_BYTES`] to write.
 const BULKY: usize = 5;
 const BULKY_BYTES: usize = 2048;
-/// The budgets of one turn, by queue.
-const READ_BUDGET_BYTES: [usize; 5] = [96 * 1024, 32 * 1024, 64 * 1024, 16 * 1024, 16 * 1024];
-const WRITE_BUDGET_BYTES: [(usize, usize); 6] = [
-    (FIRST, 128 * 1024),
-    (BULKY, 128 * 1024),
-    (SECOND, 16 * 1024),
-    (THROTTLED, 64 * 1024),
-    (ENDING, 32 * 1024),
-    (VISITORS, 16 * 1024),
-];
+/// The longest that one turn spends on each queue, though it serves at least one connection of each. A quiet message takes
+/// twice as long to answer as to read, and a busy connection's take three times as long in all as to read. So when both have
+/// more than the gateway can do, each gets about half of it.
+const READ_SHARES_US: [(usize, Micros); 5] =
+    [(FIRST, 1_000), (SECOND, 800), (THROTTLED, 300), (ENDING, 100), (VISITORS, 100)];
+const WRITE_SHARES_US: [(usize, Micros); 6] =
+    [(FIRST, 1_500), (BULKY, 1_000), (SECOND, 200), (THROTTLED, 500), (ENDING, 300), (VISITORS, 200)];
 const ARRIVALS_PER_TURN: usize = 16;
 
 /// With this much unsent, a connection's feeds pause.
@@ -211,9 +206,11 @@ impl Sockets {
     }
 
     /// Says whether input is left.
-    pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
-        for (queue, mut budget_bytes) in READ_BUDGET_BYTES.into_iter().enumerate() {
-            while budget_bytes > 0
+    pub fn read(&mut self, now: Now, mut clock: impl FnMut() -> Micros, gateway: &mut Gateway) -> bool {
+        let mut at_us = clock();
+        for (queue, share_us) in READ_SHARES_US {
+            let until_us = at_us + share_us;
+            while at_us < until_us
                 && let Some((id, _)) = self.readers[queue].pop_front()
             {
                 if queue == FIRST && self.clients.get(&id).is_some_and(|client| client.ending) {
@@ -221,7 +218,8 @@ impl Sockets {
                     continue;
                 }
                 self.prefetch_next(&self.readers[queue]);
-                budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + self.read_one(now, id, gateway));
+                self.read_one(now, id, gateway);
+                at_us = clock();
             }
         }
         gateway.set_unread_us(None);
@@ -243,8 +241,8 @@ impl Sockets {
         self.readers[SECOND].iter().any(|&(id, _)| gateway.is_busy(id))
     }
 
-    fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
-        let Some(client) = self.clients.get_mut(&id) else { return 0 };
+    fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
         let result = client.stream.receive_at_most(READ_BYTES);
         let received = client.stream.received();
         let (read_bytes, waiting_bytes) = match client.stream.is_readable() {
@@ -271,7 +269,6 @@ impl Sockets {
         } else if client.awaits_read {
             self.readers[client.queue(now.mono_us, SECOND)].push_back((id, now.mono_us));
         }
-        used
     }
 
     fn close(&mut self, id: ConnectionId, gateway: &mut Gateway) {
@@ -314,24 +311,24 @@ impl Sockets {
     }
 
     /// Says whether there is work for another turn.
-    pub fn write(&mut self, now: Now, gateway: &mut Gateway) -> bool {
-        let mut more = !self.arrivals.is_empty();
-        for (queue, mut budget_bytes) in WRITE_BUDGET_BYTES {
-            while budget_bytes > 0
+    pub fn write(&mut self, now: Now, mut clock: impl FnMut() -> Micros, gateway: &mut Gateway) -> bool {
+        let (mut more, mut at_us) = (!self.arrivals.is_empty(), clock());
+        for (queue, share_us) in WRITE_SHARES_US {
+            let until_us = at_us + share_us;
+            while at_us < until_us
                 && let Some((id, _)) = self.writers[queue].pop_front()
             {
                 self.prefetch_next(&self.writers[queue]);
                 let Some(client) = self.clients.get_mut(&id) else { continue };
                 client.awaits_write[queue] = false;
-                let (before_bytes, was_congested) = (client.stream.backlog_bytes(), client.congested);
-                if queue == FIRST && (before_bytes > BULKY_BYTES || client.ending) {
+                if queue == FIRST && (client.stream.backlog_bytes() > BULKY_BYTES || client.ending) {
                     client.queue_write(now.mono_us, id, BULKY, &mut self.writers);
                     continue;
                 }
-                let written_bytes = before_bytes - self.write_one(now, id, gateway);
-                budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + written_bytes);
                 // Its feeds may be able to go on.
-                more |= was_congested;
+                more |= client.congested;
+                self.write_one(now, id, gateway);
+                at_us = clock();
             }
         }
         if now.mono_us >= self.review_at_us {
@@ -359,16 +356,14 @@ impl Sockets {
         !self.writers[FIRST].is_empty()
     }
 
-    /// Returns the backlog that is left.
-    fn write_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
+    fn write_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) {
         let client = self.clients.get_mut(&id).expect("the caller found it");
         if client.stream.can_flush() {
             client.wrote_us = now.mono_us;
         }
         let before_bytes = client.stream.backlog_bytes();
         if client.stream.flush_chunk().is_err() {
-            self.close(id, gateway);
-            return 0;
+            return self.close(id, gateway);
         }
         let backlog_bytes = client.stream.backlog_bytes();
         client.timed.written(before_bytes - backlog_bytes, gateway);
@@ -390,7 +385,6 @@ impl Sockets {
             gateway
                 .dismiss(id, &format!("slow: {} MiB of replies were left unread", MAX_BACKLOG_BYTES >> 20));
         }
-        backlog_bytes
     }
 
     /// Dismisses those that send faster than they are read. Their copies would wait in the kernel, where

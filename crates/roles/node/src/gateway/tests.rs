@@ -20,6 +20,18 @@ use super::*;
 
 const ANYTHING: Readiness = Readiness { token: Token(0), readable: true, writable: true, closed: false };
 
+/// What a call takes for one message, and for a full read of them.
+const SHORT_CALL_US: Micros = 10;
+const FULL_CALL_US: Micros = 300;
+
+fn ticking(step_us: Micros) -> impl FnMut() -> Micros {
+    let mut now_us = 0;
+    move || {
+        now_us += step_us;
+        now_us
+    }
+}
+
 fn gateway() -> Gateway {
     let layout = Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
     Gateway::new(GatewayId(0), ReplicaId(0), None, layout, Default::default(), [0; 32])
@@ -30,6 +42,8 @@ struct Server {
     sockets: Sockets,
     poller: Poller,
     now: Now,
+    /// What each read or write takes of a turn.
+    call_us: Micros,
     address: std::net::SocketAddr,
     tls: Arc<ServerConfig>,
     trust: Arc<ClientConfig>,
@@ -58,7 +72,16 @@ impl Server {
         let address = listener.local_addr().unwrap();
         let tls = Arc::new(tls.unwrap());
         let sockets = Sockets::open(listener, tls.clone(), poller.waker(), least_outage_us).unwrap();
-        Self { gateway: gateway(), sockets, poller, now: Now::default(), address, tls, trust }
+        Self {
+            gateway: gateway(),
+            sockets,
+            poller,
+            now: Now::default(),
+            call_us: SHORT_CALL_US,
+            address,
+            tls,
+            trust,
+        }
     }
 
     /// Returns the replies that the turn made.
@@ -67,13 +90,13 @@ impl Server {
         self.poller.wait(0, &mut ready).unwrap();
         self.sockets.admit(self.now, self.poller.registry(), &mut self.gateway);
         self.sockets.notice(self.now, self.now.mono_us, &ready);
-        self.sockets.read(self.now, &mut self.gateway);
+        self.sockets.read(self.now, ticking(self.call_us), &mut self.gateway);
         let send = |(connection, reply)| {
             self.sockets.send(self.now, connection, &reply);
             reply
         };
         let replies = self.gateway.replies().map(send).collect();
-        self.sockets.write(self.now, &mut self.gateway);
+        self.sockets.write(self.now, ticking(self.call_us), &mut self.gateway);
         replies
     }
 
@@ -162,6 +185,7 @@ impl Client {
 fn a_quiet_connection_is_answered_ahead_of_a_noisy_ones_backlog() {
     let mut server = Server::new();
     let (mut noisy, mut quiet) = (server.connect(), server.connect());
+    server.call_us = FULL_CALL_US;
     noisy.ping(200_000);
     let mut before = server.turn().len();
     quiet.pings = u32::MAX - 1;
@@ -175,6 +199,25 @@ fn a_quiet_connection_is_answered_ahead_of_a_noisy_ones_backlog() {
         before += replies.len();
     }
     assert!(before < 30_000, "it waited for {before} of the other's requests");
+}
+
+#[test]
+fn a_busy_connection_and_a_quiet_crowd_get_as_many_reads_in_a_turn_as_their_times_allow() {
+    for (call_us, busy_reads, quiet_reads) in [(100, 8, 10), (200, 4, 5), (5_000, 1, 1)] {
+        let mut server = Server::new();
+        let (mut busy, mut crowd) = (server.connect(), Vec::from_iter((0..20).map(|_| server.connect())));
+        server.call_us = 5_000;
+        busy.pings = 1;
+        busy.ping(50_000);
+        while server.turn().is_empty() {}
+        crowd.iter_mut().for_each(|client| client.ping(1));
+        server.call_us = call_us;
+        let (quiet, others): (Vec<_>, Vec<_>) =
+            server.turn().into_iter().partition(|reply| matches!(reply, Reply::Pong { id: 0, .. }));
+        // A ping is 9 bytes, and a read may end within a record.
+        let reads = (9.0 * others.len() as f64 / sockets::READ_BYTES as f64).round();
+        assert_eq!((reads, quiet.len()), (f64::from(busy_reads), quiet_reads), "calls of {call_us} us");
+    }
 }
 
 #[test]
@@ -347,6 +390,7 @@ fn input_that_waits_in_the_kernel_for_seconds_ends_its_connection() {
     for (turn_us, ends) in [(100_000, true), (500_000, true), (1_000, false)] {
         let mut server = Server::new();
         let mut crowd: Vec<Client> = (0..32).map(|_| server.connect()).collect();
+        server.call_us = FULL_CALL_US;
         let mut goodbyes = 0;
         for _ in 0..(6_000_000 / turn_us).min(100) {
             for client in &mut crowd {
@@ -369,7 +413,7 @@ fn a_short_reply_is_written_in_the_same_turn_as_a_long_one_before_it() {
     let pong = Reply::Pong { id: 0, time: 0, height: Height(0) };
     (0..10_000).for_each(|_| server.sockets.send(server.now, ConnectionId(1), &pong));
     server.sockets.send(server.now, ConnectionId(2), &pong);
-    server.sockets.write(server.now, &mut server.gateway);
+    server.sockets.write(server.now, ticking(server.call_us), &mut server.gateway);
     assert!(!server.sockets.has_quiet_output());
     while quiet.read().unwrap().is_empty() {}
 }
@@ -382,7 +426,7 @@ fn a_trader_is_answered_ahead_of_many_visitors_and_no_block_waits_for_them() {
     server.sockets.send(server.now, ConnectionId(400), &Reply::LoggedIn { public_key, identity });
     let answer = Reply::Answer { id: 0, answer: Answer::Markets(Vec::new()) };
     (1..=400).for_each(|id| server.sockets.send(server.now, ConnectionId(id), &answer));
-    server.sockets.write(server.now, &mut server.gateway);
+    server.sockets.write(server.now, ticking(server.call_us), &mut server.gateway);
     assert!(!server.sockets.has_quiet_output());
     while !clients[399].read().unwrap().contains(&answer) {}
     while clients[398].read().unwrap().is_empty() {
