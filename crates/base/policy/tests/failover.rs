@@ -200,6 +200,15 @@ fn a_cancel_that_takes_six_times_the_usual_costs_few_pings() {
 }
 
 #[test]
+fn a_late_cancel_costs_two_more_pings_each_time_that_its_wait_doubles() {
+    let pings = |slow_ms| run([NEAR, FAR], FAULT_MS, slow_ms).pings;
+    let order_pings = |slow_ms| run_kind(false, [NEAR, FAR], FAULT_MS, slow_ms).pings;
+    for (calm, slow) in [(pings(30), pings(1_000)), (order_pings(30), order_pings(1_000))] {
+        assert!(slow <= calm + 9, "{slow} against {calm}");
+    }
+}
+
+#[test]
 fn a_nearer_second_becomes_the_first() {
     assert!(matches!(run([FAR, NEAR], 100, 30).ending, Some((_, Step::Swap))));
 }

@@ -117,8 +117,8 @@ pub struct Pair {
     second: Option<Pings>,
     /// When the first gateway last answered a request. A feed does not show that it reads.
     heard_us: Micros,
-    /// Until then, no late message has it pinged.
-    ask_again_us: Micros,
+    /// When a late message last had it pinged.
+    asked_us: Option<Micros>,
     /// Its last ping was answered late.
     was_late: bool,
     diverted: bool,
@@ -142,7 +142,7 @@ impl Pair {
             first: Pings { due_us: now_us, ..Pings::default() },
             second: None,
             heard_us: now_us,
-            ask_again_us: 0,
+            asked_us: None,
             was_late: false,
             diverted: false,
             trouble: None,
@@ -222,9 +222,12 @@ impl Pair {
         // requests.
         let silence_us = if is_cancel { patience_us / 8 } else { patience_us / 2 };
         let is_suspect = now_us >= self.heard_us + silence_us || waited_us >= patience_us * 3 / 2;
-        // When the venue is slow every client asks, and a ping costs a gateway as much as a message does.
-        if is_suspect && now_us >= self.ask_again_us {
-            (self.first.due_us, self.ask_again_us) = (now_us, now_us + patience_us * 3 / 4);
+        // When the venue is slow every client asks, and a ping costs a gateway as much as a message does. So a message has it
+        // pinged again only once its wait has doubled.
+        let again_us =
+            |asked_us: Micros| asked_us + asked_us.saturating_sub(sent_us).max(patience_us * 3 / 4);
+        if is_suspect && now_us >= self.asked_us.map_or(0, again_us) {
+            (self.first.due_us, self.asked_us) = (now_us, Some(now_us));
             if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
                 second.due_us = now_us;
             }
