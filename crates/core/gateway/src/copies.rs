@@ -13,6 +13,7 @@
 //!
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
+mod answered;
 mod checks;
 mod early;
 mod hedging;
@@ -316,7 +317,7 @@ impl Copies {
                         self.keep_waiting(ticket, true, cx);
                         continue;
                     };
-                    self.marks.note_answer(sender, key, outcome.height, cx.venue.published());
+                    self.marks.answered.note(sender, key, outcome.height, cx.venue.published());
                     verdict
                 }
                 Fate::NeverRan => Verdict::Expired,

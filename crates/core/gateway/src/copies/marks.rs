@@ -11,14 +11,13 @@ use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Trace, Traced};
 use tidewater_types::{Height, Key, NodeId, Outcome, SenderId, UnixMillis};
 
+use super::answered::Answered;
 use super::{Copies, Word};
 use crate::Map;
 use crate::pending::{Claim, Copy, Pending, Ticket};
 
 pub struct Marks {
-    /// The blocks of keys whose outcome was given ahead of them. Until then no height shows that a retry came later.
-    answered: Map<(SenderId, Key), Height>,
-    published: Height,
+    pub answered: Answered,
     /// The keys of which each executor's next notices may be a duplicate's.
     contested: Map<(NodeId, SenderId, Key), ()>,
     /// The time of the newest key of a copy that was dropped in doubt. Its attempts are forgotten, and may yet get notices.
@@ -38,19 +37,8 @@ pub struct Round {
 
 impl Marks {
     pub fn new(pending: &Pending) -> Self {
-        let hasher = || pending.hasher.clone();
-        let (answered, contested) = (Map::with_hasher(hasher()), Map::with_hasher(hasher()));
-        Self { answered, published: Height::default(), contested, dropped: 0 }
-    }
-
-    #[inline]
-    pub fn note_answer(&mut self, sender: SenderId, key: Key, block: Height, published: Height) {
-        if std::mem::replace(&mut self.published, published) != published {
-            self.answered.retain(|_, block| *block > published);
-        }
-        if block > published {
-            self.answered.insert((sender, key), block);
-        }
+        let contested = Map::with_hasher(pending.hasher.clone());
+        Self { answered: Answered::new(&pending.hasher), contested, dropped: 0 }
     }
 
     pub fn note_dropped(&mut self, copy: &Copy) {
@@ -59,8 +47,8 @@ impl Marks {
 
     /// For a copy that comes now: the newest block that cannot run it, and what is known of its claim.
     #[inline]
-    pub fn of_new_copy(&self, sender: SenderId, key: Key, published: Height) -> (Height, Claim) {
-        let after = self.answered.get(&(sender, key)).map_or(published, |&block| block.max(published));
+    pub fn of_new_copy(&mut self, sender: SenderId, key: Key, published: Height) -> (Height, Claim) {
+        let after = self.answered.block_of(sender, key).map_or(published, |block| block.max(published));
         (after, if key.created() <= self.dropped { Claim::Rivalled } else { Claim::Open })
     }
 
