@@ -118,6 +118,7 @@ pub(crate) fn run(
         if sockets.write(now, mono_us, &mut gateway) || unread || unbridged {
             deadline_us = 0;
         }
+        deadline_us = deadline_us.min(sockets.due_us());
         if is_drained && !sockets.has_output() {
             return Ok(());
         }

@@ -35,6 +35,11 @@ const VISITORS: usize = 4;
 /// The queue of connections that were in the first with more than [`BULKY_BYTES`] to write.
 const BULKY: usize = 5;
 const BULKY_BYTES: usize = 2048;
+/// The queue of throttled connections with only more throttles to write. Those wait this long to share a packet, which costs as
+/// much as thirty of them, unless a full read's worth has gathered.
+const GATHERING: usize = 6;
+const GATHERING_US: Micros = 4_000;
+const QUEUES: usize = 7;
 /// The longest that one turn spends on each queue, though it serves at least one connection of each. A quiet message takes
 /// twice as long to answer as to read, and a busy connection's take three times as long in all as to read. So when both have
 /// more than the gateway can do, each gets about half of it.
@@ -64,7 +69,7 @@ const BUFFERED_BYTES: usize = 8 << 20;
 const LONGEST_TURN_US: Micros = 1_000_000;
 
 /// Queues of connections, each with the time when it joined. They are served in order, and none is ever starved.
-type Turns = [VecDeque<(ConnectionId, Micros)>; 6];
+type Turns = [VecDeque<(ConnectionId, Micros)>; QUEUES];
 
 struct Client {
     stream: TlsStream,
@@ -73,7 +78,7 @@ struct Client {
     unread: Option<(usize, Micros)>,
     arrivals: Unread,
     timed: TimedReplies,
-    awaits_write: [bool; 6],
+    awaits_write: [bool; QUEUES],
     throttled_until_us: Micros,
     /// Unknown until it logs in, or is answered without having done so.
     is_visitor: Option<bool>,
@@ -102,7 +107,10 @@ impl Client {
     }
 
     fn queue_write(&mut self, now_us: Micros, id: ConnectionId, usual: usize, writers: &mut Turns) {
-        let queue = self.queue(now_us, usual);
+        self.join(now_us, id, self.queue(now_us, usual), writers);
+    }
+
+    fn join(&mut self, now_us: Micros, id: ConnectionId, queue: usize, writers: &mut Turns) {
         if !std::mem::replace(&mut self.awaits_write[queue], true) {
             writers[queue].push_back((id, now_us));
         }
@@ -171,7 +179,7 @@ impl Sockets {
                 unread: None,
                 arrivals,
                 timed: TimedReplies::default(),
-                awaits_write: [false; 6],
+                awaits_write: [false; QUEUES],
                 is_visitor: None,
                 throttled_until_us: 0,
                 ending: false,
@@ -288,7 +296,10 @@ impl Sockets {
         }
         match reply {
             Reply::Copy { verdict: Verdict::Refused(Refusal::Throttled { .. }), .. } => {
-                client.throttled_until_us = now.mono_us + THROTTLED_US;
+                let until_us = std::mem::replace(&mut client.throttled_until_us, now.mono_us + THROTTLED_US);
+                if now.mono_us < until_us && client.stream.backlog_bytes() < READ_BYTES {
+                    return client.join(now.mono_us, id, GATHERING, &mut self.writers);
+                }
             }
             Reply::LoggedIn { .. } => client.is_visitor = Some(false),
             Reply::Answer { .. } | Reply::Feed { .. } | Reply::FeedEnded { .. } => {
@@ -312,6 +323,14 @@ impl Sockets {
 
     /// Says whether there is work for another turn.
     pub fn write(&mut self, now: Now, mut clock: impl FnMut() -> Micros, gateway: &mut Gateway) -> bool {
+        while let Some((id, _)) =
+            self.writers[GATHERING].pop_front_if(|(_, since_us)| now.mono_us >= *since_us + GATHERING_US)
+        {
+            if let Some(client) = self.clients.get_mut(&id) {
+                client.awaits_write[GATHERING] = false;
+                client.queue_write(now.mono_us, id, THROTTLED, &mut self.writers);
+            }
+        }
         let (mut more, mut at_us) = (!self.arrivals.is_empty(), clock());
         for (queue, share_us) in WRITE_SHARES_US {
             let until_us = at_us + share_us;
@@ -346,9 +365,14 @@ impl Sockets {
         more || self.has_output()
     }
 
-    /// Whether any reply waits that a socket has room for.
+    /// When the throttles that have gathered longest must be written.
+    pub fn due_us(&self) -> Micros {
+        self.writers[GATHERING].front().map_or(Micros::MAX, |(_, since_us)| since_us + GATHERING_US)
+    }
+
+    /// Whether any reply is due that a socket has room for.
     pub fn has_output(&self) -> bool {
-        self.writers.iter().any(|queue| !queue.is_empty())
+        self.writers[..GATHERING].iter().any(|queue| !queue.is_empty())
     }
 
     /// Whether a short reply, such as word of a new block, has not been written yet.

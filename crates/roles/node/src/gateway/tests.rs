@@ -241,6 +241,27 @@ fn a_quiet_connection_is_answered_ahead_of_many_throttled_ones() {
 }
 
 #[test]
+fn throttles_after_the_first_wait_to_share_a_packet_and_hold_no_other_reply_up() {
+    let mut server = Server::new();
+    let mut client = server.connect();
+    let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 1, retry_after_ms: 1 };
+    let throttle = Reply::Copy { id: 0, arrived: Height(0), verdict: Verdict::Refused(refusal) };
+    let pong = Reply::Pong { id: 0, time: 0, height: Height(0) };
+    let steps = [(0, &throttle, 1), (0, &throttle, 0), (3_999, &throttle, 0), (1, &throttle, 3)];
+    for (after_us, reply, written) in steps.into_iter().chain([(0, &throttle, 0), (0, &pong, 2)]) {
+        server.now.mono_us += after_us;
+        server.sockets.send(server.now, ConnectionId(1), reply);
+        server.turn();
+        let mut replies = client.read().unwrap();
+        while replies.len() < written {
+            replies.extend(client.read().unwrap());
+        }
+        assert_eq!(replies.len(), written);
+    }
+    assert_eq!(server.sockets.due_us(), 8_000);
+}
+
+#[test]
 fn a_gateway_that_stays_swamped_sends_its_newest_clients_away_until_it_keeps_up() {
     let mut server = Server::new();
     let mut crowd: Vec<(usize, Client)> = (0..400).map(|number| (number, server.connect())).collect();
