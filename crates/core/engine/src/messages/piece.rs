@@ -15,6 +15,7 @@ use super::cost::prefetch_share;
 use super::intake::Applied;
 use crate::Engine;
 use crate::books::{Notes, Placing, order_id};
+use crate::incoming::Incoming;
 use crate::keys::Probe;
 use crate::shortcuts::MOST_IN_PIECE;
 use crate::store::{hash_of, prefetch};
@@ -247,6 +248,25 @@ impl Piece {
             #[inline(always)]
             |at| items[at].load_unusual(engine, 3),
         );
+        if engine.books.labels().any() {
+            self.load_labels(engine);
+        }
+    }
+
+    #[inline(never)]
+    fn load_labels(&self, engine: &Engine) {
+        let labels = engine.books.labels();
+        let forget = |step| {
+            let naming = self.items().iter().filter(|it| it.plain.kind != PlainKind::Place);
+            naming.for_each(|it| labels.prefetch_forget(it.notes.named.hash, step));
+        };
+        forget(0);
+        let labelled =
+            self.decoded.iter().filter_map(|it| Some((&it.entry, *Incoming::of(&it.entry)?.label?)));
+        for (others, (entry, label)) in labelled.enumerate() {
+            labels.prefetch_attach(hash_of(order_id(entry.sender, entry.key)), (entry.sender, label), others);
+        }
+        (1..3).for_each(forget);
     }
 }
 
