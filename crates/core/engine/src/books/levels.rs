@@ -74,6 +74,25 @@ impl Keyed for Level {
     }
 }
 
+/// A radix sort, which passes over the bytes that all ids share.
+fn sort_by_id(levels: &mut Vec<(LevelId, Slot)>) {
+    if levels.len() < sized(256, 4) {
+        return levels.sort_unstable_by_key(|&(id, _)| id);
+    }
+    let differing = levels.iter().fold(0, |bits, (id, _)| bits | id.0 ^ levels[0].0.0);
+    let mut sorted = levels.clone();
+    for shift in (0..u64::BITS).step_by(8).filter(|shift| (differing >> shift) as u8 != 0) {
+        let (mut places, byte) = ([0; 256], |id: LevelId| usize::from((id.0 >> shift) as u8));
+        levels.iter().for_each(|&(id, _)| places[byte(id)] += 1);
+        places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
+        for &level in &*levels {
+            sorted[places[byte(level.0)]] = level;
+            places[byte(level.0)] += 1;
+        }
+        std::mem::swap(levels, &mut sorted);
+    }
+}
+
 /// Turns a price into a number that is least for the best price of its side, and back.
 pub fn rank(side: Side, price: u32) -> u32 {
     if side == Side::Buy { !price } else { price }
@@ -363,7 +382,7 @@ impl Levels {
 
     /// A record for each level that was touched since the last call, by market, side and price.
     pub fn take_changes(&mut self) -> impl Iterator<Item = Record> {
-        self.changed.sort_unstable_by_key(|&(id, _)| id);
+        sort_by_id(&mut self.changed);
         self.changed.dedup_by_key(|&mut (id, _)| id);
         self.changed.iter().take(LOADED_AHEAD).for_each(|&(_, slot)| self.slab.prefetch_row(slot));
         let (mut changed, slab) = (self.changed.drain(..), &mut self.slab);

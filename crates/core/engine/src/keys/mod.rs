@@ -8,6 +8,7 @@ mod index;
 mod retired;
 mod row;
 mod stranded;
+mod takes;
 
 use std::mem;
 
@@ -21,9 +22,10 @@ use self::index::Vacancy;
 pub use self::retired::RetiredKeys;
 use self::row::{KeyRow, Name, Stage};
 use self::stranded::Stranded;
+use self::takes::Takes;
 use crate::clock::Clock;
 use crate::limits::KEY_GRACE_MS;
-use crate::store::{Ordered, Table, Visit};
+use crate::store::{Table, Visit};
 
 /// A new bucket expects as many keys as the fullest of this many before it.
 const SIZING_BUCKETS: usize = 12;
@@ -65,7 +67,7 @@ pub struct Keys {
     buckets: Vec<Bucket>,
     stranded: Table<Stranded>,
     /// What the outcomes of the takes that filled leave out, by key. A stop may yet name one as its entry. Rules 4 have none.
-    takes: Ordered<(Key, SenderId, AccountId, Side)>,
+    takes: Takes,
 
     // Derived from the clock.
     /// Keys created before this have left memory.
@@ -80,13 +82,12 @@ pub struct Keys {
 impl Keys {
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("stranded", &mut self.stranded);
-        visit("filled_takes", self.takes.section());
+        visit("filled_takes", &mut self.takes);
         visit("keys", &mut self.buckets);
     }
 
     /// Sets the horizon. What lies before it was retired before the snapshot.
     pub fn derive(&mut self, clock: &Clock) {
-        self.takes.derive();
         self.shift = shift(clock.set_backs());
         self.retire(clock.now());
         self.retired.clear();
@@ -210,8 +211,7 @@ impl Keys {
 
     /// The account and side of a take that filled.
     pub fn take_of(&self, OrderRef { sender, key }: OrderRef) -> Option<(AccountId, Side)> {
-        let next = self.takes.range((key, sender, AccountId(0), Side::Buy)..).next();
-        next.filter(|it| (it.0, it.1) == (key, sender)).map(|it| (it.2, it.3))
+        self.takes.get(key, sender)
     }
 
     pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
@@ -287,7 +287,7 @@ impl Keys {
             self.retired.push(RetiredKeys { created, bucket: Some(bucket) });
         }
         let end = first_kept * BUCKET_MS;
-        while self.takes.pop_first_if(|(key, ..)| key.created() < end).is_some() {}
+        self.takes.retire(first_kept);
         if self.horizon < end {
             let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
             self.retired.push(RetiredKeys { created, bucket: None });
