@@ -13,8 +13,15 @@ use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 use super::Trading;
 use super::order::Resting;
 use crate::accounts::{Ledger, Maker};
+use crate::limits::sized;
 use crate::scope::Scope;
 use crate::store::{Keyed, Slot};
+
+/// A plan loads what the first so many of its steps will change. A longer one may never be carried out, so it loads no more until it is.
+const LOADED_AHEAD: usize = sized(32, 2);
+
+/// A taker that must meet more orders than this loads their rows ahead.
+const LONG_WALK: u64 = 4;
 
 pub struct Taker {
     pub account: AccountId,
@@ -71,11 +78,12 @@ impl Trading<'_> {
         let (mut reach, mut ended) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
         let barred = self.barred_owner(taker);
+        let is_long = taker.lots > LONG_WALK * u64::from(self.books.levels.largest(book.0, book.1).0);
         'levels: while let Some((next, level)) =
             self.books.levels.next_level(&mut self.books.orders, book, price, taker.limit)
         {
             price = Some(next);
-            for slot in self.books.levels.in_turn(&self.books.orders, level, self.any_passable()) {
+            for slot in self.books.levels.in_turn(&self.books.orders, level, is_long || self.any_passable()) {
                 if self.is_passable(&self.books.orders[slot]) {
                     ended.push(slot);
                     continue;
@@ -94,9 +102,9 @@ impl Trading<'_> {
                     break 'levels;
                 }
                 reach.orders_met += 1;
-                self.accounts.prefetch_account(order.account);
-                self.books.orders.prefetch_index(self.books.orders.hash(order.id()));
-                self.books.prefetch_removal(self.accounts, order, 0);
+                if steps.len() < LOADED_AHEAD {
+                    self.prefetch_step(order);
+                }
                 if let Some(cause) = overdue {
                     reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
@@ -157,16 +165,27 @@ impl Trading<'_> {
         reach
     }
 
+    #[inline(always)]
+    fn prefetch_step(&self, order: &Resting) {
+        self.accounts.prefetch_account(order.account);
+        self.books.orders.prefetch_index(self.books.orders.hash(order.id()));
+        self.books.prefetch_removal(self.accounts, order, 0);
+    }
+
     /// Carries out the plan just made for `taker`.
     pub fn carry_out(&mut self, taker: &Taker) {
         let mut steps = mem::take(&mut self.books.plan.steps);
         *self.block.traded() = Default::default();
-        for step in steps.drain(..) {
-            match step {
+        for (at, step) in steps.iter().enumerate() {
+            if let Some(&(Step::Remove(later, _) | Step::Fill(later, _))) = steps.get(at + LOADED_AHEAD) {
+                self.books.orders.get(later).inspect(|order| self.prefetch_step(order));
+            }
+            match *step {
                 Step::Remove(slot, cause) => _ = self.remove(self.books.orders[slot].id(), cause),
                 Step::Fill(slot, size) => self.fill(taker, slot, size),
             }
         }
+        steps.clear();
         self.books.plan.steps = steps;
     }
 

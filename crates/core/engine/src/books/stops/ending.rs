@@ -12,6 +12,7 @@ use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::books::{Books, Resting, Trading, order_id};
 use crate::limits::{MAX_STOPS_PER_POSITION, PAGE, STOPS_PER_SEARCH_STEP};
+use crate::pipeline::{Prefetch, pipeline};
 use crate::scope::Scope;
 use crate::store::Slot;
 
@@ -66,16 +67,19 @@ impl Books {
             let entry = stop.trigger.entry.filter(|_| stop.stage == Stage::AwaitsEntry);
             self.order_or_stop(OrderRef { key: entry?, ..stop.name })
         };
-        let is_spared = |order: Resting| match self.stops.get(order.name()) {
-            Some(_) => {
+        let is_spared = |order: Resting, is_stop: bool| match is_stop {
+            true => {
                 cause == Removal::Liquidation
                     || order.reduce_only && cause.spares_exits() && !Mistake::SwitchEndsExits.is_planted()
             }
-            None => self.is_exit(&order),
+            false => self.is_exit(&order),
         };
         // An entry may be a stop that awaits another, even in a circle.
         let entries = iter::successors(awaited(stop), |entry| awaited(self.stops.get(entry.name())?));
-        is_spared(stop.as_order()) && entries.take(MAX_STOPS_PER_POSITION).all(is_spared)
+        is_spared(stop.as_order(), true)
+            && entries
+                .take(MAX_STOPS_PER_POSITION)
+                .all(|it| is_spared(it, self.stops.get(it.name()).is_some()))
     }
 
     pub(super) fn has_stop_ended(&self, access: &Access, stop: &Waiting) -> bool {
@@ -151,6 +155,27 @@ impl Books {
     }
 }
 
+/// A stop that is about to be removed.
+struct Ending(OrderRef);
+
+impl Prefetch<Trading<'_>> for Ending {
+    /// The hash of its name.
+    type Notes = u32;
+
+    #[inline(always)]
+    fn prefetch(&self, trading: &Trading, stage: usize, hash: &mut u32) {
+        let table = &trading.books.stops.table;
+        match stage {
+            0 => {
+                *hash = table.hash(self.0);
+                table.prefetch_insertion_at(*hash);
+            }
+            2 => _ = table.guess(*hash).inspect(|&slot| table.prefetch_row(slot)),
+            _ => {}
+        }
+    }
+}
+
 impl Trading<'_> {
     pub(super) fn remove_stop(&mut self, name: OrderRef, cause: Removal) {
         self.books.take_stop(name).expect("it waits").record_removal(self.block, cause);
@@ -160,9 +185,9 @@ impl Trading<'_> {
     pub(in crate::books) fn sweep_stops(&mut self, scope: Scope, cause: Removal) -> usize {
         let (stops, passed) = self.books.stops_in(scope);
         let ended = stops.into_iter().filter(|stop| !self.books.outlives(stop, cause));
-        let names = Vec::from_iter(ended.map(|stop| stop.name));
+        let names = Vec::from_iter(ended.map(|stop| Ending(stop.name)));
         self.block.meter.steps += passed / STOPS_PER_SEARCH_STEP;
-        names.iter().for_each(|&name| self.remove_stop(name, cause));
+        pipeline(self, &names, |trading, _, &Ending(name), _| trading.remove_stop(name, cause));
         names.len()
     }
 
