@@ -7,9 +7,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
-use tidewater_types::cache::prefetch;
+use tidewater_types::cache::{prefetch, prefetch_all};
 
 use crate::ledger::Row;
 use crate::table::{Place, Table};
@@ -30,8 +31,11 @@ pub struct Debtors {
 
 #[derive(Clone, Default)]
 pub struct Parked {
-    /// By what `paid` must reach to end the debt.
-    ends: BTreeSet<(i128, Place)>,
+    /// By what `paid` must reach to end the debt. All who sent one message between two payments have the same, so these are few.
+    ends: BTreeMap<i128, Vec<Place>>,
+    /// By place, where each is in its list.
+    spots: Vec<u32>,
+    count: usize,
     /// As [`Figures::paid`], but it does not wrap.
     paid: i128,
     weight: i64,
@@ -39,10 +43,19 @@ pub struct Parked {
 }
 
 impl Parked {
-    pub fn add(&mut self, place: Place, row: &mut Row, figures: &Figures) {
-        let (debt, weight) = (row.debt(figures), i64::from(row.weight));
-        self.ends.insert((self.paid + i128::from(debt), place));
-        (self.weight, self.owed, row.is_parked) = (self.weight + weight, self.owed + debt * weight, true);
+    pub fn add(&mut self, place: Place, rows: &mut Table<Row>, figures: &Figures) {
+        let list = self.ends.entry(self.paid + i128::from(rows[place].debt(figures))).or_default();
+        self.spots.resize(self.spots.len().max(place.number() + 1), 0);
+        self.spots[place.number()] = list.len() as u32;
+        list.push(place);
+        self.count_in(true, place, rows, figures);
+    }
+
+    fn count_in(&mut self, is_parked: bool, place: Place, rows: &mut Table<Row>, figures: &Figures) {
+        let (row, sign) = (rows.unstored_mut(place), if is_parked { 1 } else { -1 });
+        let weight = i64::from(row.weight) * sign as i64;
+        (self.weight, self.owed) = (self.weight + weight, self.owed + row.debt(figures) * weight);
+        (self.count, row.is_parked) = (self.count.wrapping_add_signed(sign), is_parked);
     }
 
     pub fn pay(&mut self, each: Amount) {
@@ -51,26 +64,33 @@ impl Parked {
 
     /// At any level below the least of them, this does what they all would. Its weight is 0 if there are none.
     fn as_one(&self) -> Debt {
-        (self.ends.last().map_or(0, |(end, _)| (end - self.paid) as Amount), self.weight)
+        (self.ends.last_key_value().map_or(0, |(end, _)| (end - self.paid) as Amount), self.weight)
     }
 
-    fn first_within(&self, level: Amount) -> Option<Place> {
-        self.ends.first().filter(|(end, _)| end - self.paid <= level.into()).map(|&(_, place)| place)
+    fn pop_within(&mut self, level: Amount) -> Option<Vec<Place>> {
+        self.ends.first_entry().filter(|first| first.key() - self.paid <= level.into()).map(|it| it.remove())
     }
 }
 
 impl Debtors {
     pub fn count(&self) -> usize {
-        self.listed.len() + self.parked.ends.len()
+        self.listed.len() + self.parked.count
     }
 
     /// Must come before any change to a parked row's debt or weight.
     #[cold]
-    pub fn unpark(&mut self, place: Place, row: &mut Row, figures: &Figures) {
-        let (parked, debt, weight) = (&mut self.parked, row.debt(figures), i64::from(row.weight));
-        assert!(parked.ends.remove(&(parked.paid + i128::from(debt), place)), "a parked debt has changed");
-        (parked.weight, parked.owed) = (parked.weight - weight, parked.owed - debt * weight);
-        row.is_parked = false;
+    pub fn unpark(&mut self, place: Place, rows: &mut Table<Row>, figures: &Figures) {
+        let Parked { ends, spots, paid, .. } = &mut self.parked;
+        let Entry::Occupied(mut entry) = ends.entry(*paid + i128::from(rows[place].debt(figures))) else {
+            panic!("a parked debt has changed")
+        };
+        let (list, spot) = (entry.get_mut(), spots[place.number()]);
+        assert!(list.swap_remove(spot as usize) == place, "a parked debt has changed");
+        list.get(spot as usize).inspect(|moved| spots[moved.number()] = spot);
+        if list.is_empty() {
+            entry.remove();
+        }
+        self.parked.count_in(false, place, rows, figures);
         self.listed.push(place);
     }
 
@@ -86,8 +106,12 @@ impl Debtors {
                 debts.extend(rows.map(|row| (row.debt(figures), row.weight.into())));
             }
             let level = if self.parked.ends.is_empty() { 0 } else { fill(most, debts) };
-            while let Some(place) = self.parked.first_within(level) {
-                self.unpark(place, &mut rows[place], figures);
+            while let Some(ending) = self.parked.pop_within(level) {
+                for places in ending.chunks(TOGETHER) {
+                    places.iter().for_each(|&place| prefetch_all(&rows[place]));
+                    places.iter().for_each(|&place| self.parked.count_in(false, place, rows, figures));
+                }
+                self.listed.extend(ending);
             }
             if self.listed.len() < debts.len() {
                 return;

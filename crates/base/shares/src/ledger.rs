@@ -369,10 +369,10 @@ impl Ledger {
                 is_parked: false,
             }
         });
-        let row = &mut holders[place];
-        if row.is_parked {
-            debtors[offer.class as usize].unpark(place, row, figures);
+        if holders[place].is_parked {
+            debtors[offer.class as usize].unpark(place, holders, figures);
         }
+        let row = &mut holders[place];
         if row.weight != offer.weight {
             let owed = row.debt(figures).max(0) as u64 * u64::from(row.weight);
             row.due = figures.paid.wrapping_add(owed.div_ceil(offer.weight.into()) as Amount);

@@ -195,7 +195,7 @@ impl Ledger {
                 && debt - each > mark.saturating_mul(PARKED_MARKS)
                 && debt - each <= least_overdraft();
             if is_parked {
-                parked.add(place, &mut holders[place], figures);
+                parked.add(place, holders, figures);
             }
             debt > each && !is_parked
         });

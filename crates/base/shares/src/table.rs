@@ -45,6 +45,14 @@ impl Id {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u32);
 
+impl Place {
+    /// They are given out without gaps.
+    #[inline]
+    pub fn number(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// Added to a note in the index.
 const NOTE: u32 = 1 << 31;
 
@@ -191,6 +199,12 @@ impl<R> Table<R> {
             self.changed.push(place);
         }
         slot
+    }
+
+    /// For a change to a field that is not stored, and so leaves the checksum as it is.
+    #[inline]
+    pub fn unstored_mut(&mut self, place: Place) -> &mut R {
+        &mut self.slots[place.0 as usize].row
     }
 
     /// Reviews the rows that are due, and replaces those for which a note will do.

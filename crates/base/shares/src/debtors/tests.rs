@@ -29,7 +29,7 @@ fn offer(holder: u32, stamp_ms: u64) -> Offer {
 /// How many debtors the next payment reads, and how many are parked.
 fn debtors(shares: &Shares) -> (usize, usize) {
     let all = shares.ledger.iter().flat_map(|ledger| &ledger.debtors);
-    all.fold((0, 0), |sum, it| (sum.0 + it.listed.len(), sum.1 + it.parked.ends.len()))
+    all.fold((0, 0), |sum, it| (sum.0 + it.listed.len(), sum.1 + it.parked.count))
 }
 
 #[test]
