@@ -42,16 +42,16 @@ impl Trading<'_> {
         let Limits { max_order_value, max_position_value, max_distance_bps } =
             limits.copied().unwrap_or_default();
         let market = &self.markets[order.market];
-        let position = self.books.whole_position(self.accounts, order.account, order.market);
+        let (held, open) = self.books.lots_held_and_open(self.accounts, order);
         let fits = |lots: i64, most: Option<Money>| {
             most.is_none_or(|most| i128::from(lots) * market.worth() <= most.0)
         };
         let lots = i64::from(size.0);
-        let mut reached = order.side.sign() * position.lots + position.open_lots[order.side as usize] + lots;
+        let mut reached = order.side.sign() * held + open + lots;
         if order.reduce_only {
             let closing =
                 self.books.reduce_only.lots(order.account, order.market, order.side) + u64::from(size.0);
-            reached -= closing.saturating_sub(closable(position.lots, order.side)) as i64;
+            reached -= closing.saturating_sub(closable(held, order.side)) as i64;
         }
         let is_within = fits(lots, max_order_value)
             && fits(reached, max_position_value)

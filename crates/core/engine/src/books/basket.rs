@@ -18,11 +18,16 @@ pub struct Unnetted {
     terms: u32,
 }
 
+#[inline(always)]
+fn book_number(market: MarketId, side: Side) -> u32 {
+    u32::from(market.0) << 1 | side as u32
+}
+
 impl Unnetted {
     /// `None` if the order is too large to be one.
     #[inline(always)]
     pub fn new(slot: Slot, market: MarketId, side: Side, Size(lots): Size) -> Option<Self> {
-        let terms = (u32::from(market.0) << 1 | side as u32) << SIZE_BITS | lots;
+        let terms = book_number(market, side) << SIZE_BITS | lots;
         (lots < 1 << SIZE_BITS).then_some(Self { slot, terms })
     }
 
@@ -115,11 +120,9 @@ impl Basket {
         self.gross(markets)
     }
 
-    /// By side.
     #[inline]
-    pub fn lots_in(&self, market: MarketId) -> [i64; 2] {
-        let mut lots = [0; 2];
-        self.orders.iter().filter(|it| it.market() == market).for_each(|it| lots[it.side()] += it.lots());
-        lots
+    pub fn lots_on(&self, market: MarketId, side: Side) -> i64 {
+        let book = book_number(market, side);
+        self.orders.sum(|it| i64::from(it.terms >> SIZE_BITS == book) * it.lots())
     }
 }

@@ -11,11 +11,11 @@
 //! |---|---|
 //! | Show that it passes with the gross margin, and so would with the exact | Nearly all orders and fills |
 //! | [Net](Trading::net) the account first, which moves a few hundred orders at most | The exact checks of an order, withdrawals, a change of leverage |
-//! | [Add](Books::whole_position) the basket's lots to a copy of the position | Queries, limits on grants, a fill that may lack margin |
+//! | [Add](Books::lots_held_and_open) the basket's lots to those behind the position | Queries, limits on grants, a fill that may lack margin |
 
 use std::collections::BTreeMap;
 
-use tidewater_types::{AccountId, MarketId};
+use tidewater_types::{AccountId, MarketId, Order};
 
 use super::basket::{Unnetted, gross_lot_margin};
 use super::order::{Location, Resting};
@@ -103,19 +103,13 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// A copy of the position, as it would be if its account were netted.
+    /// The lots of the account's position, and those of all its orders on this side of that market.
     #[inline]
-    pub(super) fn whole_position(
-        &self,
-        accounts: &Accounts,
-        account: AccountId,
-        market: MarketId,
-    ) -> Position {
-        let mut position = accounts.position_in(account, market);
-        if let Some([bids, asks]) = self.stakes.basket_of(account).map(|basket| basket.lots_in(market)) {
-            position.open_lots = [position.open_lots[0] + bids, position.open_lots[1] + asks];
-        }
-        position
+    pub(super) fn lots_held_and_open(&self, accounts: &Accounts, order: &Order) -> (i64, i64) {
+        let &Order { account, market, side, .. } = order;
+        let position = accounts.positions().by_id((account, market));
+        let (held, netted) = position.map_or((0, 0), |it| (it.lots, it.open_lots[side as usize]));
+        (held, netted + self.stakes.basket_of(account).map_or(0, |basket| basket.lots_on(market, side)))
     }
 
     /// What netting the account would add to its initial margin.

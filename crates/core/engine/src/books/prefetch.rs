@@ -2,10 +2,10 @@
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::cache::prefetch_all;
-use tidewater_types::{AccountId, MarketId, Order, SenderId, TimeInForce};
+use tidewater_types::{AccountId, Key, MarketId, Order, SenderId, TimeInForce};
 
 use super::levels::{LevelId, level_id};
-use super::order::{OrderId, Resting, order_id};
+use super::order::{Resting, order_id};
 use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::Access;
@@ -126,16 +126,11 @@ impl Books {
         order.location.cell.is_linked()
     }
 
-    /// For an order that is about to rest.
+    /// For an order that was found a while ago.
     #[inline(always)]
-    pub fn prefetch_insertion(&self, id: OrderId) {
-        self.orders.prefetch_insertion(id);
-    }
-
-    /// For an order that is about to be looked up.
-    #[inline(always)]
-    pub fn prefetch_look_up(&self, id: OrderId) {
-        look_up(&self.orders, id);
+    pub fn prefetch_found(&self, Sighting { slot, hash }: Sighting) {
+        self.orders.prefetch_row(slot);
+        self.orders.prefetch_index(hash);
     }
 }
 
@@ -258,6 +253,27 @@ impl Loader<'_> {
                 }
                 None => stakes.prefetch_opening(self.accounts, id, 1),
             },
+        }
+    }
+
+    /// For a mass quote: the orders that it may remove, and those that it places.
+    pub fn prefetch_quotes<'a>(
+        self,
+        sender: SenderId,
+        olds: impl Iterator<Item = &'a Resting>,
+        news: impl Iterator<Item = (Key, Order)>,
+    ) {
+        let placing = |(ahead, (key, order))| {
+            let hash = self.books.orders.hash(order_id(sender, key));
+            (Placing::new(sender, &order, hash, ahead), Notes::default())
+        };
+        let mut news = Vec::from_iter(news.enumerate().map(placing));
+        for old in olds {
+            look_up(&self.books.orders, old.id());
+            self.books.prefetch_removal(self.accounts, old, 0);
+        }
+        for stage in 0..3 {
+            news.iter_mut().for_each(|(order, notes)| _ = self.prefetch_order(order, stage, notes));
         }
     }
 

@@ -224,7 +224,7 @@ impl Stakes {
 
     #[inline(always)]
     pub fn add(&mut self, at: Slot, order: &Resting, slot: Slot) -> Cell {
-        self.count(order, true);
+        self.count(order, !order.is_quote());
         let stake = &mut self.slab[at];
         assert!(!stake.is_dead(), "no order joins the dead");
         stake.sums[order.side as usize] += 1 << LOT_BITS | u64::from(order.remaining.0);

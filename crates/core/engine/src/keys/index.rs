@@ -79,8 +79,12 @@ impl Table {
     }
 
     #[inline(always)]
-    fn prefetch(&self, hash: u32) {
-        prefetch(self.groups.as_ptr().wrapping_add(self.home(hash)));
+    fn prefetch(&self, hash: u32) -> usize {
+        let home = self.groups.as_ptr().wrapping_add(self.home(hash));
+        prefetch(home);
+        // A search that overflows goes on there.
+        prefetch(home.wrapping_add(1));
+        home.addr()
     }
 }
 
@@ -121,10 +125,13 @@ impl KeyIndex {
         }
     }
 
+    /// Returns the address of the cells in which a new key belongs.
     #[inline(always)]
-    pub fn prefetch(&self, hash: u32) {
-        self.newest.prefetch(hash);
-        self.full.iter().for_each(|table| table.prefetch(hash));
+    pub fn prefetch(&self, hash: u32) -> usize {
+        for table in &self.full {
+            table.prefetch(hash);
+        }
+        self.newest.prefetch(hash)
     }
 
     #[cold]

@@ -309,14 +309,17 @@ impl Keys {
         }
     }
 
-    /// Keys that come together mostly share a bucket.
+    /// Also notes the address of what it loads for each. Keys that come together mostly share a bucket.
     #[inline(always)]
-    pub fn prefetch_each(&self, probes: impl Iterator<Item = Probe>) {
+    pub fn prefetch_each<'a>(&self, probes: impl Iterator<Item = (Probe, &'a mut usize)>) {
         let mut last: Option<&Bucket> = None;
-        for Probe { created, hash } in probes {
-            last = last.filter(|it| it.number == created / BUCKET_MS);
-            last = last.or_else(|| Some(&self.buckets[self.place(created / BUCKET_MS).ok()?]));
-            last.inspect(|bucket| bucket.index.prefetch(hash));
+        for (Probe { created, hash }, address) in probes {
+            if last.is_none_or(|it| it.number != created / BUCKET_MS) {
+                last = self.place(created / BUCKET_MS).ok().map(|place| &self.buckets[place]);
+            }
+            if let Some(bucket) = last {
+                *address = bucket.index.prefetch(hash);
+            }
         }
     }
 

@@ -88,7 +88,7 @@ impl Engine {
         !applicant.is_doomed() && self.shares.ledger.charge_anyone(applicant.cost)
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn judge_share(&mut self, applicant: Applicant) -> Result<(), Refused> {
         let Applicant { gateway, stamp, name: OrderRef { sender, key }, attempt, class, cost, is_pull } =
             applicant;

@@ -56,6 +56,8 @@ pub struct Item {
     /// It is the next of the piece's `decoded`.
     pub is_decoded: bool,
     pub notes: Notes,
+    /// The address at which the search for its key begins.
+    pub key_cell: usize,
 }
 
 impl Item {
@@ -205,7 +207,7 @@ impl Piece {
             #[inline(always)]
             |at| items[at].load_order(engine, 0, 0),
         );
-        keys.prefetch_each(items[..len].iter().map(Item::probe));
+        keys.prefetch_each(items[..len].iter_mut().map(|it| (it.probe(), &mut it.key_cell)));
         load_shares(engine, &items[..len], 0);
 
         naming.each(

@@ -1,5 +1,7 @@
 //! A few items in no order. Each cell has a bit that says whether it is used, so an item leaves without touching its cell.
 
+use std::iter;
+
 use smallvec::SmallVec;
 
 use super::bag::IN_BIT_BAG;
@@ -68,11 +70,23 @@ impl<T: Copy> BitBag<T> {
     /// In an order that differs between replicas.
     #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = T> {
-        let words = self.cells.chunks(64).zip(self.used);
-        words.flat_map(|(cells, word)| {
-            let used = cells.iter().enumerate().filter(move |(at, _)| word >> at & 1 == 1);
-            used.map(|(_, &item)| item)
+        self.cells.chunks(64).zip(self.used).flat_map(|(cells, word)| {
+            let words = iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+            words.take_while(|&word| word != 0).map(|word| cells[word.trailing_zeros() as usize])
         })
+    }
+
+    /// Of what `term` makes of each item. It has no branch on which cells are used, so `term` also sees items that have left.
+    #[inline(always)]
+    pub fn sum(&self, term: impl Fn(T) -> i64) -> i64 {
+        let mut sum = 0i64;
+        for (cells, mut word) in self.cells.chunks(64).zip(self.used) {
+            for &item in cells {
+                sum = sum.wrapping_add(term(item) & -((word & 1) as i64));
+                word >>= 1;
+            }
+        }
+        sum
     }
 
     #[inline(always)]
@@ -108,6 +122,7 @@ mod tests {
             let mut held = Vec::from_iter(bag.iter());
             held.sort_unstable();
             assert!(list.iter().map(|it| it.0).eq(held) && bag.len() as usize == list.len());
+            assert_eq!(bag.sum(|it| it), list.iter().map(|it| it.0).sum());
         }
     }
 }
