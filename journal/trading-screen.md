@@ -41,7 +41,7 @@ The grants do not expire, because expiry removes the agent's orders, and with th
 The sample page had shown false lists after an outage and after a restore. The screen never applies records to a list. It takes the
 account's feed only as a sign that something changed, and reads the list again, at most four times a second. When a feed is
 interrupted, its panel turns grey and begins afresh, although the SDK could resume it. That costs queries: two for each reading of the
-open orders, and one every 5 s at rest.
+open orders, a reading every 5 s at rest, and two readings of the margin a second while there is a position.
 
 A connection can be well while the venue makes no blocks, so "live" also needs a new height within 3 s. A client never reads a block
 older than one that it has seen, so it would wait for ever at a new venue. One that is out of touch for 8 s is therefore replaced.
@@ -60,6 +60,13 @@ and a holder's own fees. A query in the engine would keep the rule in one place,
 - The manual first said to end a browser with `retire-key`. A retired key keeps its grant, and so one of the 16 places. `revoke` frees it.
 - A change of market drew once more on the chart that had just been removed.
 - A banner for "not live" pushed the page down, and so moved buttons under the pointer. It now has a place of its own in the header.
+
+An independent test, by a model that had not written the screen, found more:
+
+- Profit and equity stood still for 5 s at a time under "Live". The `margin` topic follows marks only every so many blocks, and the guess had
+  been that blocks always come every few milliseconds. A quiet venue makes far fewer.
+- An outcome rounded its price to four decimals, so a coin worth 0.000012 was "filled at 0".
+- Outcomes covered the buttons that close a position, a tablet cut those off, and a reload during an outage looked like a logout.
 
 ## Smoothness
 

@@ -80,11 +80,23 @@ test("an invalid order whose refusal is lost does not stay in doubt", async ({
   await expect((await ui.rows("Messages")).first()).toContainText(/Refused: .*99\.123.*It did not run\./);
 });
 
+test("a reload in an outage does not look like a logout", async ({ trading, venue, trader, page }) => {
+  await venue.signal(/^gateway/, "SIGSTOP");
+  try {
+    await page.reload();
+    await expect(trading.button("Logging in…")).toBeVisible();
+    await expect(trading.button(/^Connect/)).toHaveCount(0);
+  } finally {
+    await venue.signal(/^gateway/, "SIGCONT");
+  }
+  await trading.awaitAccount(trader.account);
+});
+
 test("a page that reaches no gateway says what may be wrong", async ({ ui, page, venue }) => {
   await page.routeWebSocket(/v1\/ws/, (socket) => socket.close());
   await page.goto(`${venue.screen}/?account=999`);
   await expect(ui.notices).toContainText(
-    "They may be down, or this browser may not trust their certificates.",
+    "The venue may be down, or this browser may not trust its certificate.",
   );
 });
 

@@ -327,3 +327,57 @@ test("a flood of trades and orders leaves the page small and true", async ({
   await expect(trading.region("Trades").getByRole("listitem")).toHaveCount(60);
   expect(await page.locator("*").count()).toBeLessThan(1000);
 });
+
+test("a tiny price keeps its digits", async ({ ui, venue, trader }) => {
+  const [market, price] = ["TINY-PERP", "0.000012"];
+  const sol = (await trader.owner.markets()).get("SOL-PERP")?.spec as api.MarketSpec;
+  const spec = {
+    ...sol,
+    symbol: market,
+    tick: "0.000001",
+    lot: "1000",
+    min_size: "1000",
+    first_price: price,
+  };
+  await venue.execute("operator", { type: "list_market", spec });
+  await venue.run("operator", "price", market, price);
+  await venue.execute("bob", bobs(market, "sell", "1000000", price));
+  await ui.open(venue.screen, trader, market);
+  await ui.place("Market", "Buy", { Size: "1000000" });
+  await expect(await ui.rows("Messages")).toContainText(["Filled 1,000,000 at 0.000012,"]);
+});
+
+test("a position follows the mark sooner than the margin topic does", async ({
+  trading,
+  venue,
+  trader,
+  market,
+}) => {
+  await trading.place("Market", "Buy", { Size: "1" });
+  const mark = (await trading.rows("Positions")).locator("[data-title=Mark]");
+  const heights: number[] = [];
+  for (let step = 10; step < 20; step++) {
+    await venue.run("operator", "price", market, `100.${step}`);
+    await expect(mark).toHaveText(`100.${step}`);
+    heights.push((await trader.owner.header()).height);
+  }
+  // By that topic, each step takes about 64 blocks.
+  const steps = heights.slice(1).map((height, place) => height - (heights[place] ?? 0));
+  expect(Math.min(...steps)).toBeLessThan(40);
+});
+
+test("on a tablet and a laptop, nothing hides the cost or a position's buttons", async ({
+  trading,
+  page,
+  market,
+}) => {
+  for (const width of [768, 1024, 1280]) {
+    await page.setViewportSize({ width, height: 740 });
+    await trading.place("Market", "Buy", { Size: "1" });
+    await expect(trading.outcome).toBeVisible();
+    await expect(trading.figure("Cost")).toBeInViewport({ ratio: 1 });
+    await page.locator("footer").scrollIntoViewIfNeeded();
+    await expect(trading.button(`Close ${market}`)).toBeInViewport({ ratio: 1 });
+    await trading.screenshot(`width-${width}`);
+  }
+});

@@ -26,7 +26,7 @@ export interface Estimate {
   averagePrice: Big | null;
   fee: Big;
   margin: Big;
-  /** Margin, fee and any loss against the mark: how much less is available afterwards. */
+  /** Added margin, fee and any loss against the mark. Margin that the order frees is not taken off. */
   cost: Big;
   /** Once all of the order has filled. */
   liquidationPrice: Big | null;

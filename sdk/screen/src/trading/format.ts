@@ -19,8 +19,9 @@ function grouped(value: Figure, decimals?: number): string {
 export const amount = (value: Figure, step?: string): string =>
   grouped(value, step === undefined ? undefined : decimalsOf(step));
 
-/** An average lies between ticks, so it gets one more decimal. */
-export const average = (value: Figure, tick = "0.001"): string => grouped(value, decimalsOf(tick) + 1);
+/** An average lies between ticks, so it gets one more decimal, or ten digits if the tick is unknown. */
+export const average = (value: Figure, tick?: string): string =>
+  tick ? grouped(value, decimalsOf(tick) + 1) : grouped(value && Big(value).prec(10));
 
 export const money = (value: Figure): string => grouped(value, 2);
 

@@ -58,7 +58,7 @@ function reportPlaced({ filled, resting }: api.EffectPlaced, details: api.Detail
     if (action?.type === "amend") return good("Ended: that much had filled already.");
     return bad("Nothing filled, and nothing rests: the book had no match within its limit.");
   }
-  const price = details.average_price ? ` at ${average(details.average_price).replace(/\.?0+$/, "")}` : "";
+  const price = details.average_price ? ` at ${average(details.average_price)}` : "";
   const fee = details.fee ? `, fee ${exactMoney(details.fee)}` : "";
   const dropped = action?.type === "place" ? Big(action.order.size).minus(filled).minus(resting) : Big(0);
   const parts = [

@@ -16,6 +16,8 @@ export interface Access {
   desk: Desk | undefined;
   /** The browser has keys for the account, whether or not they still work. */
   hasKeys: boolean;
+  /** It has yet to learn whether it may trade the account. */
+  isOpening: boolean;
   trouble: string | undefined;
   /** Also reads the account's keys again. */
   choose: (account: number | undefined) => void;
@@ -78,6 +80,7 @@ export function useAccess(site: Site, client: Client | undefined): Access {
     account,
     desk,
     hasKeys: keys !== undefined,
+    isOpening: account !== undefined && (found?.choice !== choice || (keys !== undefined && !value)),
     trouble: value === "refused" ? refusal : trouble,
     choose: (account) => setChoice({ account }),
   };

@@ -4,9 +4,10 @@ import { type api, type Client, LoginFailed, QueryFailed, type Sender } from "ti
 
 import type { FeeRates, Margin, OpenOrder, Order, WaitingStop } from "./api";
 import { type Keys, logIn } from "./keys";
-import { follow, polled, rereadOnChange, type Source } from "./live";
+import { polled, QUIET_MS, rereadOnChange, type Source } from "./live";
 
 const SHOWN_ROWS = 100;
+const POSITION_MS = 500;
 
 /** This browser, logged in. `trader` places orders. `supervisor` can cancel anybody's on the account. */
 export interface Desk {
@@ -43,9 +44,11 @@ export function desk(client: Client, account: number, keys: Keys): Source<Desk |
   };
 }
 
+/** A position moves with every mark. The `margin` topic would show that only now and then: every 6 s on a quiet venue. */
 export function margin({ trader, account }: Desk): Source<Margin> {
-  return ({ show, signal }) =>
-    follow(trader, { type: "margin", account }, signal, ({ margin }) => show(margin));
+  const quietMs = ({ positions }: Margin) =>
+    positions.some((it) => it.entry_price) ? POSITION_MS : QUIET_MS;
+  return rereadOnChange(trader, account, () => trader.margin(account), quietMs);
 }
 
 export function fees({ trader, account }: Desk): Source<{ fees?: FeeRates | null }> {

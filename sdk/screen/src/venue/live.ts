@@ -13,8 +13,10 @@ const FRAME_MS = 100;
 const RETRY_MS = [200, 500, 1000, 2000];
 /** A read that takes longer leaves its last answer out of date. */
 const SLOW_MS = 2000;
-/** The least and the most time between two reads of a list. */
-const REREAD_MS = [250, 5000] as const;
+/** However much happens on an account, each of its lists is read no more often than this. */
+const REREAD_MS = 250;
+/** And when nothing happens, this often. */
+export const QUIET_MS = 5000;
 
 export interface Live<T> {
   value: T | undefined;
@@ -128,9 +130,11 @@ export async function follow<const T extends Topic>(
   await Promise.all([begin?.(subscription.cursor ?? 0), read()]);
 }
 
-async function showAnswer<T>({ show, doubt }: Sink<T>, read: () => Promise<T>): Promise<void> {
+async function showAnswer<T>({ show, doubt }: Sink<T>, read: () => Promise<T>): Promise<T> {
   const slow = setTimeout(() => doubt("the venue is slow to answer"), SLOW_MS);
-  show(await read().finally(() => clearTimeout(slow)));
+  const answer = await read().finally(() => clearTimeout(slow));
+  show(answer);
+  return answer;
 }
 
 export function polled<T>(everyMs: number, read: () => Promise<T>): Source<T> {
@@ -140,14 +144,19 @@ export function polled<T>(everyMs: number, read: () => Promise<T>): Source<T> {
 }
 
 /** Reads again whenever something happens on the account. The list is always the venue's own, and never worked out here. */
-export function rereadOnChange<T>(reader: Reader, account: number, read: () => Promise<T>): Source<T> {
+export function rereadOnChange<T>(
+  reader: Reader,
+  account: number,
+  read: () => Promise<T>,
+  quietMs: (answer: T) => number = () => QUIET_MS,
+): Source<T> {
   return (sink) => {
     let wake = new AbortController();
     const keepReading = async () => {
       while (!sink.signal.aborted) {
         wake = new AbortController();
-        await showAnswer(sink, read);
-        await Promise.all([sleep(REREAD_MS[0]), sleep(REREAD_MS[1], wake.signal)]);
+        const answer = await showAnswer(sink, read);
+        await Promise.all([sleep(REREAD_MS), sleep(quietMs(answer), wake.signal)]);
       }
     };
     const take = ({ records }: { records: unknown[] }) => records.length > 0 && wake.abort();

@@ -28,7 +28,7 @@ export interface Session {
 
 function troubleOf(client: Client, hasPulse: boolean): string | undefined {
   if (client.state.value.type === "connecting") {
-    return "No gateway answers. They may be down, or this browser may not trust their certificates.";
+    return "No gateway is serving. The venue may be down, or this browser may not trust its certificate.";
   }
   return hasPulse ? undefined : "The gateway shows no new blocks.";
 }

@@ -22,7 +22,11 @@ export interface AccountProps {
 
 const counted = (name: string, count: number | undefined): string => (count ? `${name} (${count})` : name);
 
-export function AccountTabs({ desk, ...rest }: Omit<AccountProps, "desk"> & { desk: Desk | undefined }) {
+export function AccountTabs({
+  desk,
+  isOpening,
+  ...rest
+}: Omit<AccountProps, "desk"> & { desk: Desk | undefined; isOpening: boolean }) {
   const [chosen, setChosen] = useState("positions");
   const positions = rest.margin.value?.positions.filter((it) => !Big(it.size).eq(0)).length;
   const orders = rest.orders.value && rest.orders.value.orders.length + rest.orders.value.stops.length;
@@ -50,7 +54,9 @@ export function AccountTabs({ desk, ...rest }: Omit<AccountProps, "desk"> & { de
       {desk ? (
         <View key={desk.account} desk={desk} {...rest} />
       ) : (
-        <p className="note">Connect an account to see its positions and orders.</p>
+        <p className="note">
+          {isOpening ? "Logging in…" : "Connect an account to see its positions and orders."}
+        </p>
       )}
     </section>
   );

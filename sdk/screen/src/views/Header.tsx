@@ -37,8 +37,16 @@ export function Header({
       >
         {session.trouble ? "Not live" : "Live"}
       </span>
-      <button type="button" className={access.desk ? "" : "primary"} onClick={onOpenAccess}>
-        {access.desk ? `${demo ? `${demo.name} · ` : ""}Account ${access.desk.account}` : "Connect"}
+      <button
+        type="button"
+        className={access.desk || access.isOpening ? "" : "primary"}
+        onClick={onOpenAccess}
+      >
+        {access.desk
+          ? `${demo ? `${demo.name} · ` : ""}Account ${access.desk.account}`
+          : access.isOpening
+            ? "Logging in…"
+            : "Connect"}
       </button>
     </header>
   );

@@ -1,4 +1,4 @@
-/** What became of each message: briefly in a corner, and in a list. */
+/** What became of each message: briefly over the chart, and in a list. */
 
 import { useEffect, useState } from "react";
 

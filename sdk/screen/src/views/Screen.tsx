@@ -120,6 +120,7 @@ export function Screen({ site }: { site: Site }) {
           <Trades client={reader} market={market} />
           <aside>
             <Ticket
+              isOpening={access.isOpening}
               key={`${symbol} ${String(access.account)}`}
               {...{ desk, market, ticker, book, margin, orders, picked }}
               fees={fees.value?.fees ?? null}
@@ -127,7 +128,12 @@ export function Screen({ site }: { site: Site }) {
             />
             {desk && <Summary margin={margin} />}
           </aside>
-          <AccountTabs {...{ desk, margin, orders }} markets={markets.value} onChoose={setWanted} />
+          <AccountTabs
+            isOpening={access.isOpening}
+            {...{ desk, margin, orders }}
+            markets={markets.value}
+            onChoose={setWanted}
+          />
         </main>
         <footer>
           <a href="https://www.tradingview.com/" target="_blank" rel="noreferrer">

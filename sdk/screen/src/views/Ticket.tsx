@@ -53,6 +53,7 @@ const TIMES_IN_FORCE: [TimeInForce, string][] = [
 
 interface Props {
   desk: Desk | undefined;
+  isOpening: boolean;
   market: Market | undefined;
   ticker: Live<Ticker>;
   book: Live<Book>;
@@ -72,7 +73,18 @@ function warningOf(order: Order, expected: Estimate, largest: Big): string | und
   return `The book now has ${expected.taken.gt(0) ? `only ${amount(expected.taken)}` : "too little"} within the limit.`;
 }
 
-export function Ticket({ desk, market, ticker, book, margin, orders, fees, picked, onOpenAccess }: Props) {
+export function Ticket({
+  desk,
+  isOpening,
+  market,
+  ticker,
+  book,
+  margin,
+  orders,
+  fees,
+  picked,
+  onOpenAccess,
+}: Props) {
   const [draft, setDraft] = useState(BLANK);
   const [mistake, setMistake] = useState<string>();
   const [isChoosingLeverage, setChoosingLeverage] = useState(false);
@@ -122,7 +134,7 @@ export function Ticket({ desk, market, ticker, book, margin, orders, fees, picke
   const firesOnRise = (draft.side === "buy") === (draft.triggerKind === "stop");
 
   const submit = () => {
-    if (!desk) return onOpenAccess();
+    if (!desk) return isOpening ? undefined : onOpenAccess();
     if (order instanceof BadField) return setMistake(order.message);
     if (!isCurrent)
       return setMistake("The page is not live, so it places no order. You can still cancel and close.");
@@ -269,6 +281,8 @@ export function Ticket({ desk, market, ticker, book, margin, orders, fees, picke
             <>
               {words(draft.side)} <bdi>{spec.symbol}</bdi>
             </>
+          ) : isOpening ? (
+            "Logging in…"
           ) : (
             "Connect to trade"
           )}
@@ -286,7 +300,10 @@ export function Ticket({ desk, market, ticker, book, margin, orders, fees, picke
             <Figure label="Order value">{money(expected?.value)}</Figure>
             <Figure label="Margin">{money(expected?.margin)}</Figure>
             <Figure label="Fee">{money(expected?.fee)}</Figure>
-            <Figure label="Cost" hint="Margin, fee, and any loss against the mark.">
+            <Figure
+              label="Cost"
+              hint="Added margin, fee, and any loss against the mark. Margin that the order frees is not taken off."
+            >
               {money(expected?.cost)}
             </Figure>
           </dl>
