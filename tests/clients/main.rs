@@ -22,6 +22,7 @@ mod python;
 mod quoting;
 mod reads;
 mod relays;
+mod released;
 mod risk;
 mod screen;
 mod sick;
