@@ -330,7 +330,7 @@ impl Story<'_> {
     }
 
     fn expect_no_block_of(&self, plan: Plan) -> Result<(), Failure> {
-        let first = self.world.witness.first_in(plan.epoch).filter(|it| it.epoch() == plan.epoch);
+        let first = self.world.witness.first_in(plan.epoch);
         first.map_or(Ok(()), |it| Err(format!("block {it} was made without a survivor")))
     }
 

@@ -39,8 +39,8 @@ pub struct Time {
     groundless: BTreeSet<AnchorId>,
     /// A cold start has begun since the last seal.
     is_cold: bool,
-    /// The venue is on its way from older rules still, and may follow the wall clocks however far.
-    is_from_before_rules_4: bool,
+    /// The clock has not moved since an anchor of rules before 4. Its next step may follow the wall clocks however far.
+    is_handing_over: bool,
     /// The time of the last seal.
     sealed: UnixMillis,
 }
@@ -79,9 +79,9 @@ impl Time {
         let Some(leap_ms) = anchor.time.checked_sub(parent.time) else {
             return Err(format!("the clock goes back at anchor {index}"));
         };
-        self.is_from_before_rules_4 =
-            parent.rules < Rules::V4 || self.is_from_before_rules_4 && parent.rules == Rules::V4;
-        let is_new = parent.height == Height(0) || self.is_from_before_rules_4;
+        let is_handing_over = parent.rules < Rules::V4 || self.is_handing_over && parent.rules == Rules::V4;
+        self.is_handing_over = is_handing_over && leap_ms == 0;
+        let is_new = parent.height == Height(0) || is_handing_over;
         if leap_ms > LONGEST_LEAP_MS + self.now_us / MS && !is_new && !self.is_confirmed {
             return Err(format!("the clock leaps by {leap_ms} ms at anchor {index}, unconfirmed"));
         }
