@@ -95,8 +95,12 @@ export function cancelled(sender: number, action: Action): OrderName[] {
 export function removed(sender: number, action: Action): Key[] | "all" {
   if (action.type === "cancel_all")
     return (action.account ?? action.market ?? action.agent ?? null) === null ? "all" : [];
-  const old = replaced(action);
-  return old ? [old] : cancelled(sender, action).flatMap((it) => (it.sender === sender ? [it.key] : []));
+  const old = action.type === "cancel" ? spelt(action.order) : replaced(action);
+  return old
+    ? [old]
+    : cancelled(sender, action)
+        .filter((it) => it.sender === sender)
+        .map((it) => it.key);
 }
 
 /** As it would be sent, so that no later change to `action` counts. */

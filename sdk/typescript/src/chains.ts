@@ -143,6 +143,7 @@ export class Chains {
   /** Holds the unsent links of the chains that `action` cancels, and says what else to cancel. */
   cancel(canceller: number, action: ActionCancel | ActionCancelMany): Earlier {
     const earlier: Earlier = { orders: [], links: [], held: [] };
+    if (this.#unsettled.size + this.#failed.size === 0) return earlier;
     for (const name of cancelled(canceller, action)) {
       const named = this.#link(name.key);
       if (!named) continue;

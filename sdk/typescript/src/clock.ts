@@ -11,11 +11,13 @@ const TOLERANCE_MS = KEY_FUTURE_MS / 2;
 // Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
 const MOST_AHEAD_MS = KEY_LIFETIME_MS / 2;
 
+const CANONICAL = /^[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}$/;
 const UUID = /^([0-9a-f]{8})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{12})$/;
 
 /** The one spelling of a key, or `undefined` if it is none. */
 export function canonical(key: unknown): Key | undefined {
-  return typeof key === "string" ? UUID.exec(key.toLowerCase())?.slice(1).join("-") : undefined;
+  if (typeof key !== "string") return undefined;
+  return CANONICAL.test(key) ? key : UUID.exec(key.toLowerCase())?.slice(1).join("-");
 }
 
 export const createdMs = (key: Key): number => parseInt(key.slice(0, 8) + key.slice(9, 13), 16);

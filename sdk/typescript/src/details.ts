@@ -14,7 +14,7 @@ export function lacksDetails({ effect, details }: Outcome, mayBeRetry: boolean):
 }
 
 /** Only the message itself names a symbol that is not listed. `priced` is its symbols, in order. */
-export function explain(outcome: Outcome, details: Details, priced: readonly string[]): void {
+export function explain(outcome: Outcome, details: Details, priced: readonly string[] = []): void {
   outcome.details = details;
   for (const refused of details.refused_prices ?? []) refused.market ??= priced[refused.place];
   if (outcome.effect.type === "partly_priced") outcome.effect.market ??= details.refused_prices?.[0]?.market;

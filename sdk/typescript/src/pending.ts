@@ -33,11 +33,20 @@ export const IN_DOUBT: MessageState = { type: "in_doubt" };
 
 export class Progress implements Pending {
   readonly state = new Cell(SENDING);
-  readonly fate: Promise<Settled>;
-  #resolve!: (fate: Settled) => void;
+  #fate: Promise<Settled> | undefined;
+  #settled: Settled | undefined;
+  #onSettled: ((fate: Settled) => void) | undefined;
 
-  constructor(readonly key: Key) {
-    this.fate = new Promise((resolve) => (this.#resolve = resolve));
+  constructor(readonly key: Key) {}
+
+  get fate(): Promise<Settled> {
+    return (this.#fate ??= new Promise((resolve) => this.whenSettled(resolve)));
+  }
+
+  /** It may be called once, in place of `fate`, and costs no promise. */
+  whenSettled(call: (fate: Settled) => void): void {
+    if (this.#settled) call(this.#settled);
+    else this.#onSettled = call;
   }
 
   async outcome(): Promise<Outcome> {
@@ -50,7 +59,8 @@ export class Progress implements Pending {
     this.state.set(
       fate instanceof Failure ? { type: "failed", failure: fate } : { type: "ran", outcome: fate },
     );
-    this.#resolve(fate);
+    this.#settled = fate;
+    this.#onSettled?.(fate);
   }
 }
 

@@ -10,14 +10,18 @@ export class Resting {
   readonly #keys = new Map<number, Set<Key>>();
   /** By sender: the greatest key behind mass quotes and other orders that are not in `#keys`. */
   readonly #unnamed = new Map<number, Key>();
+  /** Of all the keys in `#keys`. */
+  #count = 0;
 
   get isPossible(): boolean {
-    return this.#keys.size > 0 || this.#unnamed.size > 0;
+    return this.#count > 0 || this.#unnamed.size > 0;
   }
 
   ran(sender: number, key: Key, effect: Effect, removes: readonly Key[] | "all"): void {
     if (effect.type === "rejected") return;
-    const keys = this.#keys.get(sender) ?? new Set();
+    let keys = this.#keys.get(sender);
+    if (!keys) this.#keys.set(sender, (keys = new Set()));
+    this.#count -= keys.size;
     const unnamed = this.#unnamed.get(sender) ?? key;
     const rests = effect.type === "placed" && !isZero(effect.resting);
     if (removes !== "all") for (const order of removes) keys.delete(order);
@@ -29,7 +33,6 @@ export class Resting {
       for (const order of keys) if (order < key) keys.delete(order);
       if (unnamed < key) this.#unnamed.delete(sender);
     }
-    if (keys.size > 0) this.#keys.set(sender, keys);
-    else this.#keys.delete(sender);
+    this.#count += keys.size;
   }
 }

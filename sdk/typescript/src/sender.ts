@@ -8,13 +8,15 @@ import { FateUnknown, Refused, Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
 import { effectOf, type Pending, Progress, type Settled } from "./pending.js";
 import { Reader } from "./reader.js";
-import { type Origin, Tracker } from "./tracker.js";
-import { Semaphore } from "./waiting.js";
+import { type Origin, type Sending, Tracker } from "./tracker.js";
+import { Semaphore, Signal } from "./waiting.js";
 
 const NOT_COVERED: Problem = {
   code: "unavailable",
   message: "the venue has not confirmed the switch that cancels on disconnect",
 };
+
+type Submission = Sending & { window: Semaphore };
 
 /** What the senders of one client have in common. */
 export interface Shared {
@@ -68,40 +70,77 @@ export class Sender extends Reader {
    * make them run in another order.
    */
   async executeAll(actions: Iterable<Action>): Promise<Settled[]> {
-    const fates: Promise<Settled>[] = [];
-    for (const action of actions) fates.push((await this.submit(action)).fate);
-    return Promise.all(fates);
+    const [fates, ended] = [[] as (Settled | undefined)[], new Signal()];
+    let unsettled = 0;
+    for (const action of actions) {
+      const started = this.#start(action, {});
+      const place = fates.push(undefined) - 1;
+      unsettled += 1;
+      (started instanceof Promise ? await started : started).whenSettled((fate) => {
+        fates[place] = fate;
+        if (--unsettled === 0) ended.notify();
+      });
+    }
+    if (unsettled > 0) await ended.wait();
+    return fates as Settled[];
   }
 
   /** Sends a message under a fresh key. It waits only for room in the window, or for `cancelOnDisconnect`. */
-  async submit(given: Action, options: SubmitOptions = {}): Promise<Pending> {
+  async submit(action: Action, options: SubmitOptions = {}): Promise<Pending> {
+    return this.#start(action, options);
+  }
+
+  /** Returns a promise only if the message has to wait. */
+  #start(action: Action, options: SubmitOptions): Progress | Promise<Progress> {
     const used = canonical(options.key);
     if (options.key !== undefined && used === undefined) throw new TypeError("`key` is not a UUID");
-    checkShape(given);
-    const { chains } = this.#origin;
-    const window = this.#windows[trafficClass(given) ?? "none"];
-    const isGuarded = mayRest(given);
-    const action = window.isFull || (isGuarded && this.#switch) ? snapshot(given) : given;
+    checkShape(action);
+    const window = this.#windows[trafficClass(action) ?? "none"];
+    const how = {
+      key: used,
+      isResent: used !== undefined,
+      window,
+      yieldsToThrottle: options.retryThrottled === false,
+    };
+    if (window.isFull || !this.#isCleared(action, how)) return this.#wait(snapshot(action), how);
+    void window.acquire();
+    return this.#send(action, how);
+  }
+
+  /** Whether the switch lets it go now. If so, `how` gets the key that is covered. */
+  #isCleared(action: Action, how: Sending): boolean {
+    if (!this.#switch || !mayRest(action)) return true;
+    const covered = this.#switch.coveredKey(how.key);
+    if (typeof covered === "string") how.key = covered;
+    return typeof covered === "string";
+  }
+
+  async #wait(action: Action, how: Submission): Promise<Progress> {
+    const [{ chains }, used] = [this.#origin, how.key];
     // A caller that chose the key can cancel it while it waits.
     const isNamed = used !== undefined && isPlacement(action) && chains.add(this.id, used, action, true);
     try {
-      const room = window.acquire();
-      if (room) await room;
-      const isCancel = action.type === "cancel" || action.type === "cancel_many";
-      const ofChains = isCancel && this.#cancelChains(action, used, window);
-      if (ofChains) return ofChains;
+      await how.window.acquire();
       // The key is made after the wait, which would otherwise use up its lifetime.
-      const covered =
-        isGuarded && this.#switch ? (this.#switch.coveredKey(used) ?? (await this.#coveredKey(used))) : used;
-      const [key, withheld] = typeof covered === "object" ? [used, covered] : [covered];
-      const yieldsToThrottle = options.retryThrottled === false;
-      const how = { key, isResent: used !== undefined, window, withheld, yieldsToThrottle };
-      return new Tracker(this.#origin, action, how).pending;
-    } catch (error) {
-      window.release();
-      throw error;
+      if (!this.#isCleared(action, how)) {
+        const covered = await this.#coveredKey(used);
+        if (typeof covered === "string") how.key = covered;
+        else how.withheld = covered;
+      }
+      return this.#send(action, how);
     } finally {
       if (isNamed) chains.settle(used, undefined);
+    }
+  }
+
+  #send(action: Action, how: Submission): Progress {
+    try {
+      const isCancel = action.type === "cancel" || action.type === "cancel_many";
+      const ofChains = isCancel ? this.#cancelChains(action, how.key, how.window) : undefined;
+      return ofChains ?? new Tracker(this.#origin, action, how).pending;
+    } catch (error) {
+      how.window.release();
+      throw error;
     }
   }
 
@@ -146,7 +185,7 @@ export class Sender extends Reader {
     action: ActionCancel | ActionCancelMany,
     used: Key | undefined,
     window: Semaphore,
-  ): Pending | undefined {
+  ): Progress | undefined {
     const earlier = this.#origin.chains.cancel(this.id, action);
     if (earlier.orders.length === 0 && earlier.held.length === 0 && used === undefined) return undefined;
     const pending = new Progress(used ?? this.link.clock.freshKey());

@@ -82,7 +82,7 @@ export class Tracker implements Message {
   readonly #key: Key;
   readonly #class: Class | undefined;
   readonly #isQuote: boolean;
-  readonly #priced: string[];
+  readonly #priced: string[] | undefined;
   readonly #removes: Key[] | "all";
   readonly #inChain: ChainLink | undefined;
   readonly #told: Told;
@@ -105,7 +105,7 @@ export class Tracker implements Message {
     this.#told = link.told;
     this.#class = trafficClass(action);
     this.#isQuote = action.type === "quote";
-    this.#priced = action.type === "prices" ? Object.keys(action.prices).sort() : [];
+    this.#priced = action.type === "prices" ? Object.keys(action.prices).sort() : undefined;
     this.#removes = removed(reader.id, action);
     this.#isInDoubt = how.isResent ?? false;
     this.pending = new Progress(key);

@@ -384,3 +384,15 @@ test("a late message has its gateway pinged only when its wait has doubled", asy
   // The first comes after 75 ms.
   expect(frames.length - before).toBeOneOf([4, 5]);
 });
+
+test("many messages get their fates in their own order, past a full window", async () => {
+  const venue = new Venue();
+  const [sender] = await venue.login(1, { window: 2 });
+  const fates = sender.executeAll([CANCEL, CANCEL, CANCEL]);
+  const first = await venue.take();
+  await venue.take({ type: "expired" });
+  await venue.take(ran({ type: "done" }, 103));
+  reply(first, ran({ type: "done" }, 104));
+  expect(await soon(fates)).toMatchObject([{ height: 104 }, { name: "Expired" }, { height: 103 }]);
+  expect(await sender.executeAll([])).toEqual([]);
+});
