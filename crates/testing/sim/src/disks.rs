@@ -31,7 +31,7 @@ impl Disks {
         let replica = node.replica().expect("only a replica has logs");
         let read: Reader = if matches!(node, NodeId::Primary(_)) { in_a_primarys } else { in_a_workers };
         for (name, _) in disk.list()? {
-            self.note(replica, batches_in(&disk.files().read(&name, 0, usize::MAX)?, read));
+            self.note(replica, batches_in(&disk.files().read(&name, 0, usize::MAX)?, read, false));
         }
         Ok(Box::new(Watched { disk, replica, read, disks: self.clone(), writing: VecDeque::new() }))
     }
@@ -80,14 +80,15 @@ fn in_a_primarys(record: &[u8]) -> Vec<(LaneId, u64)> {
 
 /// The batches in some sectors of a log. A record is a length, a checksum and its content, and zeros fill the
 /// sector that ends a group of them.
-fn batches_in(bytes: &[u8], read: Reader) -> Vec<(LaneId, u64)> {
+fn batches_in(bytes: &[u8], read: Reader, is_one_group: bool) -> Vec<(LaneId, u64)> {
     let (mut batches, mut offset) = (Vec::new(), 0);
     while let Some(mut rest) = bytes.get(offset..)
         && let Ok((length, _checksum)) = <(u32, u32)>::deserialize(&mut rest)
     {
-        // Padding that is shorter than a length runs into the next group.
+        // Padding that is shorter than a length runs into the next group. A length may begin with zeros too.
         let padding = &bytes[offset..(offset + 1).next_multiple_of(SECTOR_BYTES).min(bytes.len())];
-        match rest.get(..length as usize).filter(|_| padding.iter().any(|&byte| byte != 0)) {
+        let is_record = is_one_group && length > 0 || padding.iter().any(|&byte| byte != 0);
+        match rest.get(..length as usize).filter(|_| is_record) {
             Some(content) => {
                 offset = bytes.len() - rest.len() + content.len();
                 batches.extend(read(content));
@@ -108,7 +109,7 @@ struct Watched {
 
 impl Disk for Watched {
     fn write(&mut self, name: &str, offset: u64, bytes: Vec<u8>) -> Ticket {
-        let batches = batches_in(&bytes, self.read);
+        let batches = batches_in(&bytes, self.read, true);
         let ticket = self.disk.write(name, offset, bytes);
         self.writing.push_back((ticket, batches));
         ticket
