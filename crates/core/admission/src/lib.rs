@@ -3,7 +3,7 @@
 //!
 //! Each worker runs one [`Admission`]. The seven workers of a shard tell each other what they are offered, and the shards
 //! of a replica pool that. From the sum each forecasts the *level*: the weighted max-min rate of a class, at list prices.
-//! Each gateway runs a [`Shedder`], which spares the workers most of a flood. The leader runs a [`CapacityFinder`], for
+//! Each gateway runs a [`Shedder`], which spares the workers most of a flood. Each primary runs a [`CapacityFinder`], for
 //! machines that carry less than the operator allows.
 //!
 //! Nothing here is replicated state, so floating point is safe.
@@ -147,6 +147,11 @@ impl Admission {
     /// Says how long the oldest batch of this worker's heavy lane has waited for its commit.
     pub fn set_heavy_wait(&mut self, wait_us: Micros) {
         self.forecast.is_queued = wait_us > self.queued_us;
+    }
+
+    /// While they are, every holder that is over its floor is heavy.
+    pub fn set_links_narrow(&mut self, are_narrow: bool) {
+        self.forecast.are_links_narrow = are_narrow;
     }
 
     /// Whether the venue is offered more than its capacity, and so holds some class to its level.

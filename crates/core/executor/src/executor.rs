@@ -34,6 +34,7 @@ use crate::reruns::Reruns;
 use crate::schedule::Schedule;
 use crate::serve::{Confirmations, Heartbeats, Notices, Reader, Recent, Refusals, Requests, Streams};
 use crate::surge::Surge;
+use crate::time_spent::TimeSpent;
 
 /// The longest time between two polls, and so the grain of the feeds' timeouts.
 const PACES_PER_TICK: u64 = 5;
@@ -77,6 +78,7 @@ pub struct Executor {
     /// As the links have been told.
     required_rules: Rules,
     surge: Surge,
+    time_spent: TimeSpent,
     notices: Notices,
     refusals: Refusals,
     requests: Requests,
@@ -158,6 +160,7 @@ impl Executor {
             runner,
             shortcuts: Shortcuts::default(),
             surge: Surge::default(),
+            time_spent: TimeSpent::default(),
             notices: Notices::default(),
             requests: Requests::new(),
             blocks,
@@ -191,6 +194,7 @@ impl Executor {
     /// Tells it when a poll ended, so that the work of that poll is timed. Otherwise it seems to last until the next.
     pub fn note_time(&mut self, now_us: Micros) {
         self.feed.note_time(now_us, self.runner.steps_left());
+        self.time_spent.end_poll(now_us);
     }
 
     /// The newest sealed block.
@@ -252,6 +256,7 @@ impl Executor {
         }
         self.require_rules(out)?;
         if sealed.is_some() {
+            self.time_spent.note_seal();
             self.prepare_next_rules(out);
         }
         Ok(more)
@@ -379,6 +384,7 @@ impl Executor {
             self.feed.restart(&self.runner, context);
         }
         self.feed.set_disk_low(self.report.is_disk_low);
+        self.feed.set_done(self.time_spent.add_to(self.runner.done()));
         let again_us = match step {
             Some(Step::Running) => Micros::MAX,
             _ => self.feed.poll(&mut self.runner, self.report.snapshot, context),

@@ -2,7 +2,7 @@
 
 use tidewater_runner::{Job, Runner};
 use tidewater_types::machine::{Context, Status};
-use tidewater_types::peer::{Stored, ToExecutor};
+use tidewater_types::peer::{Done, Stored, ToExecutor};
 use tidewater_types::{Micros, NodeId};
 
 pub trait Feed: Send {
@@ -24,6 +24,9 @@ pub trait Feed: Send {
 
     /// Whether this node's disk is nearly full, for the next report.
     fn set_disk_low(&mut self, _is_low: bool) {}
+
+    /// What the executor has done, for that report too.
+    fn set_done(&mut self, _done: Done) {}
 
     /// See [`LowDisks::workers`](tidewater_archivist::LowDisks::workers).
     fn low_workers(&self) -> u64 {

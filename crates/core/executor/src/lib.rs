@@ -25,6 +25,7 @@ mod reruns;
 mod schedule;
 mod serve;
 mod surge;
+mod time_spent;
 mod trading_metrics;
 mod upstreams;
 mod worker_space;

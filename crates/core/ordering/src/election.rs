@@ -10,6 +10,7 @@
 //! hears no peers.
 //! If four replicas have such trouble, only one that is stopping hands over at once.
 
+use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
@@ -94,7 +95,9 @@ impl Election {
     }
 
     pub fn note_holdings(&mut self, now_us: Micros, view: &View) {
-        if view.chain.get(self.awaited.0).is_none_or(|anchor| view.holdings.missing(anchor) == 0) {
+        // Heavy batches may only be queued, as they then are for most replicas.
+        let missing = |anchor| view.holdings.missing_of(&[LaneKind::Cancels, LaneKind::Orders], anchor);
+        if view.chain.get(self.awaited.0).is_none_or(|anchor| missing(anchor) == 0) {
             self.awaited = (view.chain.committed().id.index, now_us);
         }
     }

@@ -253,11 +253,17 @@ impl Holdings {
 
     /// How many batches up to `anchor` the running workers have yet to sync.
     pub fn missing(&self, anchor: &Anchor) -> u64 {
+        self.missing_of(&LaneKind::ALL, anchor)
+    }
+
+    pub fn missing_of(&self, kinds: &[LaneKind], anchor: &Anchor) -> u64 {
         let ended = self.ended.iter().filter(|(index, ..)| *index < anchor.id.index);
         ended
             .map(|&(_, lane, tip)| (lane, tip))
             .chain(anchor.cut.lanes())
-            .filter(|(lane, _)| self.workers[usize::from(lane.shard.0)].incarnation.0 != 0)
+            .filter(|(lane, _)| {
+                kinds.contains(&lane.kind) && self.workers[usize::from(lane.shard.0)].incarnation.0 != 0
+            })
             .map(|(lane, tip)| tip.seq.saturating_sub(self.tip(lane).seq))
             .sum()
     }

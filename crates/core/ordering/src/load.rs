@@ -1,7 +1,5 @@
 //! How far this replica's executor and workers are behind, and what the executor gets done.
 
-mod top_speed;
-
 use std::cmp::Reverse;
 
 use tidewater_dag::quorum_reaches;
@@ -9,17 +7,15 @@ use tidewater_types::peer::Done;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Micros, Shard};
 
-use self::top_speed::TopSpeed;
 use crate::pacer::TARGET_US;
+use crate::view::View;
 
 /// The time over which the executor's rate is averaged.
 const RATE_US: f64 = 80_000.0;
-/// An executor that is less busy says little of its speed.
-const LEAST_BUSY_PERCENT: u8 = 25;
 /// Executors with time to spare are taken to run at least so many bytes a microsecond, and to be this many times faster
 /// than they seem. Small commits find the caches cold, and each costs a wake-up.
 const LEAST_IDLE_SPEED: f64 = 50.0;
-const WARM_FACTOR: f64 = 2.0;
+const WARM_FACTOR: f64 = 1.5;
 
 #[derive(Clone, Copy, Default)]
 struct Worker {
@@ -38,20 +34,16 @@ struct Rate {
 impl Rate {
     fn note(&mut self, now_us: Micros, total: u64) {
         let more = self.total.replace(total).map_or(0, |before| total.saturating_sub(before));
-        self.add(now_us, more);
+        self.add(now_us, more as f64);
     }
 
-    fn add(&mut self, now_us: Micros, more: u64) {
-        (self.per_us, self.at_us) = (self.per_us(now_us) + more as f64 / RATE_US, now_us);
+    fn add(&mut self, now_us: Micros, more: f64) {
+        (self.per_us, self.at_us) = (self.per_us(now_us) + more / RATE_US, now_us);
     }
 
     fn per_us(&self, now_us: Micros) -> f64 {
-        faded(self.per_us, now_us - self.at_us)
+        self.per_us * (-((now_us - self.at_us) as f64) / RATE_US).exp()
     }
-}
-
-fn faded(value: f64, age_us: Micros) -> f64 {
-    value * (-(age_us as f64) / RATE_US).exp()
 }
 
 pub struct Load {
@@ -61,7 +53,10 @@ pub struct Load {
     cost: Rate,
     bytes: Rate,
     busy: Rate,
-    top_speed: TopSpeed,
+    sealing: Rate,
+    lacking: Rate,
+    /// When the executor last reported, and for how long it had then been idle.
+    reported_us: Option<(Micros, Micros)>,
 }
 
 impl Load {
@@ -70,10 +65,12 @@ impl Load {
         Self {
             backlog_us: None,
             busy: Rate::default(),
+            sealing: Rate::default(),
+            lacking: Rate::default(),
             workers,
             cost: Rate::default(),
             bytes: Rate::default(),
-            top_speed: TopSpeed::default(),
+            reported_us: None,
         }
     }
 
@@ -88,17 +85,19 @@ impl Load {
         self.workers.resize(shards.into(), Worker::default());
     }
 
-    pub fn note_backlog(&mut self, now_us: Micros, backlog_us: Option<Micros>) {
-        let was_busy = std::mem::replace(&mut self.backlog_us, backlog_us).is_some();
-        self.busy.add(now_us, if was_busy { now_us - self.busy.at_us } else { 0 });
-        if let Some(total_bytes) = self.bytes.total {
-            self.top_speed.note(now_us, total_bytes, backlog_us.is_some());
-        }
+    pub fn note_backlog(&mut self, backlog_us: Option<Micros>) {
+        self.backlog_us = backlog_us;
     }
 
     pub fn note_done(&mut self, now_us: Micros, done: Done) {
         self.cost.note(now_us, done.cost);
         self.bytes.note(now_us, done.bytes);
+        self.sealing.note(now_us, done.sealing_us);
+        self.lacking.note(now_us, done.lacked_us);
+        // A report that is held up makes one span too long and the next too short, so a span may count for less than nothing.
+        if let Some((at_us, idle_us)) = self.reported_us.replace((now_us, done.idle_us)) {
+            self.busy.add(now_us, (now_us - at_us) as f64 - done.idle_us.saturating_sub(idle_us) as f64);
+        }
     }
 
     /// Every worker knows this of the whole venue.
@@ -106,26 +105,30 @@ impl Load {
         self.workers.iter().any(|worker| worker.is_throttling)
     }
 
-    /// The speed to plan by, in bytes a microsecond. Too low a guess fulfils itself, since the executor then gets too
-    /// little to show more. So it is the top speed while nothing waits, and nears the mean as the wait nears its target.
+    /// The speed to plan by, in bytes a microsecond. While nothing waits it is that between seals, since a seal is soon made up
+    /// for. It nears the mean as the wait nears its target.
     fn speed(&self, now_us: Micros) -> f64 {
-        let (busy_part, top) = (self.busy.per_us(now_us), self.top_speed.bytes_per_us(now_us));
-        let mean = self.bytes.per_us(now_us) / busy_part.max(0.01);
+        let busy_part = self.busy.per_us(now_us);
+        let [mean, top] = [busy_part, busy_part - self.sealing.per_us(now_us)]
+            .map(|part| self.bytes.per_us(now_us) / part.max(0.01));
         let waited_part = (self.backlog_us.unwrap_or(0) as f64 / TARGET_US).min(1.0);
         if busy_part < 0.5 && waited_part < 0.25 {
-            (WARM_FACTOR * top.max(mean)).max(LEAST_IDLE_SPEED)
+            (WARM_FACTOR * top).max(LEAST_IDLE_SPEED)
         } else {
-            mean + (top - mean).max(0.0) * (1.0 - waited_part)
+            mean + (top - mean) * (1.0 - waited_part)
         }
     }
 
     pub fn pressure(&self, now_us: Micros) -> Pressure {
+        // Commits that wait for their batches show a queue on the links to this replica, which its workers cannot see.
+        let lacking_ms =
+            (self.lacking.per_us(now_us).min(1.0) * self.backlog_us.unwrap_or(0) as f64 / 1e3) as u16;
         Pressure {
             executor_us: self.backlog_us.unwrap_or(0).try_into().unwrap_or(u32::MAX),
-            workers_ms: self.workers.iter().map(|worker| worker.backlog_ms).max().unwrap_or(0),
+            workers_ms: self.workers.iter().map(|worker| worker.backlog_ms).fold(lacking_ms, u16::max),
             cost_per_ms: (self.cost.per_us(now_us) * 1e3).round() as u16,
             bytes_per_10_us: (self.speed(now_us) * 10.0) as u16,
-            busy_percent: (self.busy.per_us(now_us) * 100.0) as u8,
+            busy_percent: (self.busy.per_us(now_us) * 100.0).round() as u8,
         }
     }
 }
@@ -145,9 +148,16 @@ pub fn of_quorum(all: impl Iterator<Item = Pressure> + Clone) -> Pressure {
     }
 }
 
-/// How much more than they have lately run the executors could, if they never waited for work.
-pub fn spare_factor(pressure: Pressure) -> f64 {
-    100.0 / f64::from(pressure.busy_percent.clamp(LEAST_BUSY_PERCENT, 100))
+/// What the finder of the capacity is told. The leader adds what it holds back from the executors.
+pub fn of_venue(pressure: Pressure, held_us: Micros, view: &View) -> tidewater_admission::Load {
+    tidewater_admission::Load {
+        backlog_us: Micros::from(pressure.executor_us) + held_us,
+        workers_us: 1_000 * Micros::from(pressure.workers_ms),
+        done_per_s: 1_000 * u32::from(pressure.cost_per_ms),
+        busy_part: f64::from(pressure.busy_percent) / 100.0,
+        committed_per_s: view.chain.committed().seal.capacity,
+        is_throttling: view.load.is_throttling(),
+    }
 }
 
 #[cfg(test)]
@@ -171,16 +181,22 @@ mod tests {
     }
 
     #[test]
-    fn an_executor_that_is_idle_half_of_the_time_could_run_twice_as_much() {
+    fn an_executor_that_waits_for_batches_half_of_the_time_could_run_twice_as_much() {
         let mut load = Load::new(1);
+        load.note_backlog(Some(30_000));
         for ms in 0..1_000 {
-            load.note_backlog(ms * 1_000, (ms % 2 == 0).then_some(0));
-            load.note_done(ms * 1_000, Done { cost: 300 * ms, bytes: 0 });
+            load.note_done(
+                ms * 1_000,
+                Done {
+                    cost: 300 * ms,
+                    bytes: 14_400 * ms,
+                    idle_us: 500 * ms,
+                    lacked_us: 500 * ms,
+                    sealing_us: 0,
+                },
+            );
         }
-        let pressure = load.pressure(999_000);
-        assert!(
-            (590.0..615.0).contains(&(f64::from(pressure.cost_per_ms) * spare_factor(pressure))),
-            "{pressure:?}"
-        );
+        let Pressure { cost_per_ms, busy_percent, bytes_per_10_us, workers_ms, .. } = load.pressure(999_000);
+        assert_eq!((cost_per_ms / 10, busy_percent, bytes_per_10_us / 10, workers_ms), (30, 50, 28, 15));
     }
 }

@@ -56,6 +56,8 @@ struct Lane {
     behind_us: Option<Micros>,
     /// How far it is certified, and since when.
     certified: (u64, Micros),
+    /// The later batches that its author has said it has cut, and when this replica heard so.
+    uncertified: VecDeque<(u64, Micros)>,
 }
 
 pub struct Overlap {
@@ -206,8 +208,15 @@ impl Overlap {
             if certified.seq > lane.certified.0 {
                 lane.certified = (certified.seq, now_us);
             }
-            // A busy lane gets a batch in each pace.
-            let uncertified_us = newest_seq(linked, id).saturating_sub(certified.seq) * view.timers.pace_us;
+            let newest = newest_seq(linked, id);
+            if lane.uncertified.back().is_none_or(|&(seq, _)| seq < newest) {
+                lane.uncertified.truncate(MAX_WAITING_RECEIPTS - 1);
+                lane.uncertified.push_back((newest, now_us));
+            }
+            while lane.uncertified.pop_front_if(|(seq, _)| *seq <= certified.seq).is_some() {}
+            // A new leader has only just heard of them, but a busy lane gets a batch in each pace.
+            let uncertified_us = (lane.uncertified.front().map_or(0, |&(_, heard_us)| now_us - heard_us))
+                .max(newest.saturating_sub(certified.seq) * view.timers.pace_us);
             let is_moving = now_us < lane.certified.1 + view.timers.lagging_us;
             self.queued_lanes += usize::from(
                 id.kind == LaneKind::Heavy && is_moving && uncertified_us > view.timers.certificate_us,

@@ -151,12 +151,14 @@ mod tests {
                 run.most_held_bytes = run.most_held_bytes.max(held);
             }
             let wait_us = commits.front().and_then(|&(at_us, _)| now_us.checked_sub(at_us));
-            load.note_backlog(now_us, wait_us);
+            load.note_backlog(wait_us);
             let is_sealing = now_us >= CALM_US && now_us % BLOCK_US < seal_us;
             let due_us = now_us - if now_us >= CALM_US { late_us } else { 0 };
             for _ in 0..if is_sealing { 0 } else { speed * STEP_US / 1_000 } {
                 done.bytes += commits.pop_front_if(|(at_us, _)| *at_us <= due_us).map_or(0, |it| it.1);
             }
+            done.sealing_us += STEP_US * u64::from(is_sealing);
+            done.idle_us = now_us - done.sealing_us - done.bytes / speed;
             load.note_done(now_us, done);
             run.last_wait_us = wait_us.unwrap_or(0);
             run.longest_wait_us = run.longest_wait_us.max(run.last_wait_us);

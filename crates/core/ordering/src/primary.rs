@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_admission::CapacityFinder;
 use tidewater_dag::quorum::Ballot;
 use tidewater_policy::followed_clock::FollowedClock;
 use tidewater_policy::planted::Bug;
@@ -35,7 +36,7 @@ use crate::speaker::Speaker;
 use crate::stand_in::StandIn;
 use crate::timing::Timing;
 use crate::view::View;
-use crate::{forcing, losses, stranded, upgrading};
+use crate::{forcing, load, losses, stranded, upgrading};
 
 pub(crate) enum Role {
     /// A candidate follows too, until it has won.
@@ -49,6 +50,7 @@ pub struct Primary {
     pub(crate) role: Role,
     pub(crate) election: Election,
     pub(crate) feed: Feed,
+    pub(crate) capacity: CapacityFinder,
     pub(crate) speaker: Speaker,
     pub(crate) clock: Clock,
     /// The leader's is the venue's clock, less a little. Every other follows the leader's.
@@ -93,6 +95,7 @@ impl Primary {
         };
         let halt = upgrading::check(chain.tip()).err();
         Ok(Self {
+            capacity: CapacityFinder::new(layout.pace_us),
             view: View::new(me, incarnation, standing, layout, chain),
             role: Role::Following,
             election: Election::default(),
@@ -330,7 +333,10 @@ impl Primary {
         let heights = self.view.chain.committed().height..=self.view.chain.tip().height;
         self.sealed_us.retain(|height, _| heights.contains(height));
         let on_its_way_us = self.view.layout.round_trip_us(self.view.me, term.leader) / 2;
-        self.sealed_us.entry(*heights.end()).or_insert(now_us.saturating_sub(on_its_way_us));
+        self.sealed_us.entry(*heights.end()).or_insert_with(|| {
+            self.capacity.note_seal(now_us);
+            now_us.saturating_sub(on_its_way_us)
+        });
         if self.view.commits.follow(now_us, &self.view.chain) {
             self.election.note_commit();
         }
@@ -420,6 +426,7 @@ impl Primary {
                 self.stamp_clock.set(now_us, Reading { epoch, start, ..Reading::default() });
             }
             let sealed_us = self.sealed_us.get(&self.view.chain.tip().height).copied().unwrap_or(now_us);
+            self.capacity.take_over(self.view.chain.tip().seal.capacity);
             self.role = Role::Leading(Box::new(Leader::new(now_us, sealed_us, start, &self.view)));
             self.progress_due_us = now_us;
             catch_up::offer_the_tail(now_us, &self.view, out);
@@ -539,7 +546,7 @@ impl Machine for Primary {
             out.send(NodeId::Executor(self.view.me), message);
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.
-        self.view.load.note_backlog(now_us, self.feed.backlog_us(now_us).filter(|_| replayed));
+        self.view.load.note_backlog(self.feed.backlog_us(now_us).filter(|_| replayed));
         self.elect(now_us, out);
         if let Role::Leading(leader) = &mut self.role {
             leader.note_outage(now_us, &self.view);
@@ -566,6 +573,9 @@ impl Machine for Primary {
             self.watch_shards(now_us);
             losses::watch(now_us, &mut self.view);
             self.keep_time(now);
+            if !matches!(self.role, Role::Leading(_)) {
+                self.capacity.step(now_us, load::of_venue(self.view.quorum_pressure(now_us), 0, &self.view));
+            }
             self.inform_workers(now_us, out);
         }
         if !self.view.awaits_a_seal() {

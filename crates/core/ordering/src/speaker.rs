@@ -95,7 +95,7 @@ impl Primary {
             Role::Leading(leader) if may_anchor => {
                 let view = &self.view;
                 let (time, clock) = self.clock.read_in(now, view);
-                leader.propose(&mut vertex, time, clock, view)
+                leader.propose(&mut vertex, time, clock, &mut self.capacity, view)
             }
             _ => None,
         };

@@ -1,10 +1,11 @@
 //! Where this worker's heavy batches wait while links or disks carry less than is offered.
 //!
 //! Once a batch is in a socket or a log, nothing can pass it, and votes and executors wait for it. So a heavy batch leaves its
-//! author only while the links have room, and while no more is on its way than gets certified in a *round*, which is
+//! author only while the links have room and no queue stands in the network, and while no more is on its way than gets certified in a *round*, which is
 //! [`Timers::certificate_us`]. Light batches never wait here. What does wait is a backlog from which the leader finds the
 //! capacity (`journal/one-rule-for-capacity.md`).
 
+mod link_rate;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -18,17 +19,23 @@ use tidewater_types::send_queue::SendQueue;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, QUORUM, REPLICAS, ReplicaId};
 
+use self::link_rate::LinkRate;
 use self::window::Window;
 
-/// An executor needs every lane, and a different quorum may be quickest for each. So the other links are waited for too, but
-/// only for so many round trips after a quorum's were full. A few slow replicas then cannot set the venue's rate.
-const STRAGGLERS_ROUND_TRIPS: u64 = 8;
+/// An executor needs every lane, and a different quorum may be quickest for each. So every link is waited for, but only while
+/// more than three have been full within so many round trips. Three slow replicas then cannot set the venue's rate.
+const STRAGGLERS_ROUND_TRIPS: u64 = 24;
 /// A link with so many of its windows queued has been left behind.
 const LEFT_BEHIND_WINDOWS: u64 = 8;
 /// The rate at which the queue drains is averaged over about this time.
 const RATE_US: f64 = 200_000.0;
 /// A queue counts for no more than this multiple of its age. It would seem long while cold connections open their windows.
 const MOST_AGES: u64 = 2;
+/// Links' round trips are read about this often.
+const LEAST_ROUND_US: Micros = 10_000;
+
+/// By replica: the urgent and the bulk connection to each peer that is up.
+pub type Links = [Option<[SendQueue; 2]>; REPLICAS];
 
 struct Held {
     batch: PackedBatch,
@@ -39,10 +46,13 @@ struct Held {
 pub struct HeavyQueue {
     round_trip_us: Micros,
     stragglers_us: Micros,
-    stragglers_until_us: Micros,
+    /// Until when each link counts as having been full.
+    full_until_us: [Micros; REPLICAS],
     held: VecDeque<Held>,
     held_bytes: u64,
     window: Window,
+    link_rate: LinkRate,
+    pace_us: Micros,
     /// The bytes that have left since batches began to wait, and the time since. Both fade.
     drained_bytes: f64,
     drained_us: f64,
@@ -55,10 +65,12 @@ impl HeavyQueue {
         Self {
             round_trip_us: layout.longest_round_trip_us(),
             stragglers_us: STRAGGLERS_ROUND_TRIPS * quorum_us,
-            stragglers_until_us: 0,
+            full_until_us: [0; REPLICAS],
             held: VecDeque::new(),
             held_bytes: 0,
             window: Window::new(&Timers::of(layout)),
+            link_rate: LinkRate::new((layout.longest_round_trip_us() + layout.pace_us).max(LEAST_ROUND_US)),
+            pace_us: layout.pace_us,
             drained_bytes: 0.0,
             drained_us: 0.0,
             faded_us: 0,
@@ -77,13 +89,14 @@ impl HeavyQueue {
         self.held.push_back(Held { batch, list_price, cut_us: now_us });
     }
 
-    /// The next batch and its list price, if it may leave. `links` are the bulk connections to the peers that are up.
-    pub fn pop(
-        &mut self,
-        now_us: Micros,
-        links: impl Iterator<Item = SendQueue> + Clone,
-    ) -> Option<(PackedBatch, u32)> {
-        if self.held.is_empty() || !self.window.has_room() || !self.have_room(now_us, links) {
+    /// The next batch and its list price, if it may leave.
+    pub fn pop(&mut self, now_us: Micros, links: &Links) -> Option<(PackedBatch, u32)> {
+        self.link_rate.watch(now_us, links);
+        if self.held.is_empty()
+            || !self.window.has_room()
+            || !self.have_room(now_us, links)
+            || !self.link_rate.has_room(now_us)
+        {
             return None;
         }
         let Held { batch, list_price, .. } = self.held.pop_front()?;
@@ -91,22 +104,30 @@ impl HeavyQueue {
         self.held_bytes -= bytes;
         self.drained_bytes += bytes as f64;
         self.window.note_left(now_us, batch.0.tip.seq, bytes);
+        self.link_rate.note_left(now_us, bytes, self.pace_us);
         Some((batch, list_price))
     }
 
-    fn have_room(&mut self, now_us: Micros, mut links: impl Iterator<Item = SendQueue> + Clone) -> bool {
-        // With too few links, peers fetch the lane through others, and the window alone paces it.
-        let needed = links.clone().count().min(QUORUM - 1);
-        if links.clone().filter(|link| !link.is_backed_up()).count() < needed {
-            self.stragglers_until_us = now_us + self.stragglers_us;
-            return false;
+    fn have_room(&mut self, now_us: Micros, links: &Links) -> bool {
+        let mut bulk = links.iter().flatten().map(|[_, bulk]| bulk);
+        for (until_us, link) in self.full_until_us.iter_mut().zip(links) {
+            if link.is_some_and(|[_, bulk]| bulk.is_backed_up()) {
+                *until_us = now_us + self.stragglers_us;
+            }
         }
-        let straggles = |link: SendQueue| {
+        // With too few links, peers fetch the lane through others, and the window alone paces it.
+        let needed = bulk.clone().count().min(QUORUM - 1);
+        let always_free = links
+            .iter()
+            .zip(self.full_until_us)
+            .filter(|&(link, until_us)| link.is_some() && now_us >= until_us);
+        let straggles = |link: &SendQueue| {
             link.is_backed_up()
                 && link.is_moving(self.round_trip_us)
                 && link.bytes < LEFT_BEHIND_WINDOWS * link.window_bytes
         };
-        now_us >= self.stragglers_until_us || !links.any(straggles)
+        always_free.count() >= needed
+            || bulk.clone().filter(|link| !link.is_backed_up()).count() >= needed && !bulk.any(straggles)
     }
 
     /// Takes the primary's word on this worker's heavy lane, and how far this worker's own disk has it.

@@ -15,6 +15,7 @@ mod health;
 mod heavy_queue;
 mod intake;
 mod missing_batches;
+mod narrow_links;
 mod repair;
 mod second_attempts;
 mod settings;

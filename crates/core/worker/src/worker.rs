@@ -21,9 +21,10 @@ use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, Re
 use crate::batch_store::BatchStore;
 use crate::fetches::{Fetch, Fetches};
 use crate::health::{Condition, Health};
-use crate::heavy_queue::HeavyQueue;
+use crate::heavy_queue::{HeavyQueue, Links};
 use crate::intake::Intake;
 use crate::missing_batches::MissingBatches;
+use crate::narrow_links::NarrowLinks;
 use crate::repair::Repair;
 use crate::settings::Settings;
 
@@ -40,6 +41,7 @@ pub struct Worker {
     given_round_trip_us: Micros,
     intake: Intake,
     heavy_queue: HeavyQueue,
+    narrow_links: NarrowLinks,
     settings: Settings,
     batch_store: BatchStore,
     repair: Repair,
@@ -109,6 +111,7 @@ impl Worker {
             given_round_trip_us: layout.longest_round_trip_us(),
             intake: Intake::new(replica, shard, &layout, incarnation),
             heavy_queue: HeavyQueue::new(replica, &layout),
+            narrow_links: NarrowLinks::default(),
             settings: Settings::default(),
             batch_store: BatchStore::open(disk)?,
             repair: Repair::new(replica, &layout),
@@ -489,10 +492,17 @@ impl Worker {
         Ok(())
     }
 
+    fn links(&self, out: &Outbox) -> Links {
+        std::array::from_fn(|replica| {
+            let peer = self.linked_peers.get(&ReplicaId(replica as u8))?;
+            Some(out.queues().both(NodeId::Worker(*peer, self.shard)))
+        })
+    }
+
     fn send_heavy_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<(), Halt> {
         loop {
-            let links = self.linked_peers.iter().map(|&it| out.queues().bulk(NodeId::Worker(it, self.shard)));
-            let Some((batch, list_price)) = self.heavy_queue.pop(now_us, links) else { return Ok(()) };
+            let links = self.links(out);
+            let Some((batch, list_price)) = self.heavy_queue.pop(now_us, &links) else { return Ok(()) };
             self.peers().for_each(|peer| out.queues_mut().add_bulk(peer, batch.0.body.len() as u64));
             self.send_batch(batch, list_price, out)?;
         }
@@ -551,9 +561,14 @@ impl Worker {
         }
         let heavy_us = self.intake.authors[LaneKind::Heavy as usize].waiting_since_us();
         self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
+        let are_narrow = self.narrow_links.watch(now_us, &self.links(out), self.timers.round_trip_us);
+        self.intake.admission.set_links_narrow(are_narrow);
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
-        let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, oldest_us));
-        let backlog_us = backlog_us.max(self.heavy_queue.backlog_us(now_us, &self.timers));
+        // On a busy host the light lane is late at any load, so its wait counts only where the links or the disk show a queue.
+        let is_queued = are_narrow || self.sync_us > self.timers.lagging_us / 2;
+        let light_us = self.health.backlog_us(now_us, oldest_us) * Micros::from(is_queued);
+        let heavy_us = self.heavy_queue.backlog_us(now_us, &self.timers);
+        let backlog_us = self.lateness.backlog_us().max(light_us).max(heavy_us);
         let load @ (backlog_ms, is_throttling) =
             ((backlog_us / 1_000).try_into().unwrap_or(u16::MAX), self.intake.admission.is_limiting());
         if std::mem::replace(&mut self.load_told, load) != load {
@@ -647,7 +662,7 @@ impl Machine for Worker {
             out.dial(primary);
             self.peers().take(self.replica.index()).for_each(|peer| out.dial(peer));
         }
-        self.lateness.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
+        self.lateness.note_turn(now_us, now_us.saturating_sub(self.poll_due_us), out.turn_us());
         let heartbeat = now_us >= self.heartbeat_due_us;
         self.take_delayed_retries(now, out);
         let watermark = self.intake.delayed_retries.hold_back(self.intake.arrivals.gateways.lowest(

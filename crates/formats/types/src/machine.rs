@@ -63,9 +63,9 @@ pub enum Command {
     Require(Rules),
 }
 
-/// What a machine asks for, and what its links still hold of all that it sent before.
+/// What a machine asks for, what its links still hold of all that it sent before, and how long its last turn took.
 #[derive(Debug, Default)]
-pub struct Outbox(pub Vec<Command>, SendQueues);
+pub struct Outbox(pub Vec<Command>, SendQueues, Micros);
 
 impl Outbox {
     /// As of the end of the machine's last turn.
@@ -75,6 +75,15 @@ impl Outbox {
 
     pub fn queues_mut(&mut self) -> &mut SendQueues {
         &mut self.1
+    }
+
+    /// From the end of one sleep to the start of the next.
+    pub fn turn_us(&self) -> Micros {
+        self.2
+    }
+
+    pub fn set_turn_us(&mut self, turn_us: Micros) {
+        self.2 = turn_us;
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -24,6 +24,8 @@ pub struct SendQueue {
     pub window_bytes: u64,
     /// For how long it has held bytes and had none acknowledged.
     pub stalled_us: Micros,
+    /// By how much its round trip exceeds its shortest: the queues that its packets meet in the network.
+    pub delay_us: Micros,
     /// The total that had been acknowledged, and when that was read.
     acked: (u64, Micros),
 }
@@ -31,7 +33,7 @@ pub struct SendQueue {
 /// Until a connection has been measured, nothing is held back.
 impl Default for SendQueue {
     fn default() -> Self {
-        Self { bytes: 0, window_bytes: u32::MAX.into(), stalled_us: 0, acked: (0, 0) }
+        Self { bytes: 0, window_bytes: u32::MAX.into(), stalled_us: 0, delay_us: 0, acked: (0, 0) }
     }
 }
 
@@ -40,7 +42,11 @@ impl SendQueue {
     pub fn measure(&mut self, now_us: Micros, bytes: u64, acked_bytes: u64, window_bytes: u64) {
         let stands = self.bytes > 0 && bytes > 0 && acked_bytes == self.acked.0;
         let stalled_us = if stands { self.stalled_us + (now_us - self.acked.1) } else { 0 };
-        *self = Self { bytes, window_bytes, stalled_us, acked: (acked_bytes, now_us) };
+        *self = Self { bytes, window_bytes, stalled_us, acked: (acked_bytes, now_us), ..*self };
+    }
+
+    pub fn acked_bytes(&self) -> u64 {
+        self.acked.0
     }
 
     pub fn measured_us(&self) -> Micros {

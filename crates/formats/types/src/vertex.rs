@@ -92,7 +92,7 @@ pub struct Pressure {
     pub cost_per_ms: u16,
     /// How fast it could run batches, if it never had to wait for one.
     pub bytes_per_10_us: u16,
-    /// For how much of the time it has had a commit to run.
+    /// For how much of the time it has been at work.
     pub busy_percent: u8,
 }
 

@@ -35,6 +35,7 @@ impl Gauge {
             let unsent_bytes = stream.backlog_bytes() as u64 + u64::from(info.tcpi_notsent_bytes);
             let bytes = unsent_bytes + in_packets(info.tcpi_unacked.min(info.tcpi_snd_cwnd));
             self.queue.measure(now_us, bytes, info.tcpi_bytes_acked, in_packets(info.tcpi_snd_cwnd));
+            self.queue.delay_us = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into();
             self.written_bytes = 0;
         }
         let mut queue = self.queue;

@@ -195,7 +195,8 @@ impl Driver {
         }
         self.renew_greeting();
         if !self.is_lent {
-            self.turns.record(mono_us() - self.net.woke_us());
+            self.out.set_turn_us(mono_us() - self.net.woke_us());
+            self.turns.record(self.out.turn_us());
         }
         let events = self.net.wait(deadline_us)?;
         let now = now();

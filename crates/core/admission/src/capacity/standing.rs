@@ -23,13 +23,13 @@ pub struct Standing {
 }
 
 impl Standing {
-    pub fn new(now_us: Micros, target_us: Micros) -> Self {
+    pub fn new(target_us: Micros) -> Self {
         Self {
             target_us,
             least_us: Pair { old: Micros::MAX, young: Micros::MAX },
-            span_began_us: now_us,
-            sealed_us: [now_us; 3],
-            emptied_us: now_us,
+            span_began_us: 0,
+            sealed_us: [0; 3],
+            emptied_us: 0,
         }
     }
 

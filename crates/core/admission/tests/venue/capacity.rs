@@ -41,7 +41,7 @@ impl Venue {
         Self {
             cluster: Cluster::new(CONTINENTAL, 2_000_000, loads),
             bottleneck,
-            finder: CapacityFinder::new(0, PACE_US, None),
+            finder: CapacityFinder::new(PACE_US),
             lateness: Lateness::new(PACE_US),
             queued: 0.0,
             done_per_s: 0.0,
@@ -76,7 +76,7 @@ impl Venue {
                 Bottleneck::Host(backlog_us) => backlog_us,
                 Bottleneck::Workers => {
                     // A turn takes in what came during the last, so its length is a part of the whole wait.
-                    self.lateness.note_turn(now_us, wait_us / 8);
+                    self.lateness.note_turn(now_us, wait_us / 8, wait_us / 8);
                     self.cluster.throttle_age_us = wait_us;
                     self.lateness.backlog_us()
                 }
@@ -89,8 +89,14 @@ impl Venue {
                 Bottleneck::Host(_) => (backlog_us, 0, 1.0),
             };
             let done_per_s = self.done_per_s as u32;
-            let load =
-                tidewater_admission::Load { backlog_us, workers_us, done_per_s, busy_part, is_throttling };
+            let load = tidewater_admission::Load {
+                backlog_us,
+                workers_us,
+                done_per_s,
+                busy_part,
+                committed_per_s: self.figures[0],
+                is_throttling,
+            };
             self.figures.push_back(self.finder.step(now_us, load));
             self.cluster.workers.values_mut().for_each(|worker| worker.set_working_capacity(self.figures[0]));
             self.cluster.engine.working_per_s = self.figures[0];
@@ -151,7 +157,7 @@ fn a_brief_backlog_in_a_signal_throttles_nobody() {
 #[test]
 fn one_stall_does_not_make_a_worker_seem_full() {
     let mut lateness = Lateness::new(PACE_US);
-    lateness.note_turn(2_000_000, 2_000_000);
+    lateness.note_turn(2_000_000, 2_000_000, 2_000_000);
     assert_eq!(lateness.backlog_us(), 0);
 }
 
@@ -170,6 +176,12 @@ fn a_very_slow_cluster_still_bounds_its_backlog() {
     assert!(longest_s < 1.2, "the backlog reached {longest_s} s");
 }
 
+fn new_leader(committed_per_s: Option<u32>) -> CapacityFinder {
+    let mut finder = CapacityFinder::new(PACE_US);
+    finder.take_over(committed_per_s);
+    finder
+}
+
 /// Steps a finder once a millisecond, and returns its last figure.
 fn step(finder: &mut CapacityFinder, span_ms: Range<u64>, load: tidewater_admission::Load) -> Option<u32> {
     span_ms.map(|ms| finder.step(ms * 1_000, load)).last().unwrap()
@@ -180,6 +192,7 @@ const THROTTLING: tidewater_admission::Load = tidewater_admission::Load {
     workers_us: 0,
     done_per_s: 500_000,
     busy_part: 1.0,
+    committed_per_s: None,
     is_throttling: true,
 };
 
@@ -187,7 +200,7 @@ const THROTTLING: tidewater_admission::Load = tidewater_admission::Load {
 fn a_flood_beyond_the_ceiling_gets_a_figure_at_once_and_a_stall_during_one_does_not() {
     let behind = tidewater_admission::Load { backlog_us: 150_000, ..THROTTLING };
     for (flooded_ms, has_figure) in [(50, true), (2_000, false)] {
-        let finder = &mut CapacityFinder::new(0, PACE_US, None);
+        let finder = &mut CapacityFinder::new(PACE_US);
         step(finder, 0..100, tidewater_admission::Load { is_throttling: false, ..THROTTLING });
         step(finder, 100..100 + flooded_ms, THROTTLING);
         assert_eq!(step(finder, 100 + flooded_ms..170 + flooded_ms, behind).is_some(), has_figure);
@@ -196,7 +209,7 @@ fn a_flood_beyond_the_ceiling_gets_a_figure_at_once_and_a_stall_during_one_does_
 
 #[test]
 fn short_backlogs_at_executors_that_are_mostly_idle_do_not_wear_the_figure_down() {
-    let (finder, mut figure) = (&mut CapacityFinder::new(0, PACE_US, Some(500_000)), 500_000);
+    let (finder, mut figure) = (&mut new_leader(Some(500_000)), 500_000);
     for ms in (0..3_000).step_by(100) {
         let backlog_us = if ms % 300 == 0 { 30_000 } else { 0 };
         let done_per_s = figure.min(2_000_000);
@@ -208,7 +221,7 @@ fn short_backlogs_at_executors_that_are_mostly_idle_do_not_wear_the_figure_down(
 
 #[test]
 fn a_figure_is_given_up_when_it_is_the_ceiling_that_throttles() {
-    let finder = &mut CapacityFinder::new(0, PACE_US, Some(500_000));
+    let finder = &mut new_leader(Some(500_000));
     let load = tidewater_admission::Load { busy_part: 0.5, ..THROTTLING };
     assert!(step(finder, 0..1_000, load).is_some());
     assert_eq!(step(finder, 1_000..2_000, load), None);
@@ -228,7 +241,7 @@ fn a_full_venue_leaves_its_executors_slack_and_holds_its_figure_steady() {
 
 #[test]
 fn the_figure_rises_while_the_queue_empties_between_long_seals() {
-    let (finder, mut figure) = (&mut CapacityFinder::new(0, PACE_US, Some(500_000)), 500_000);
+    let (finder, mut figure) = (&mut new_leader(Some(500_000)), 500_000);
     for ms in 0..3_000 {
         if ms % 90 == 0 {
             finder.note_seal(ms * 1_000);
@@ -244,7 +257,7 @@ fn the_figure_rises_while_the_queue_empties_between_long_seals() {
 #[test]
 fn a_backlog_that_is_going_by_itself_gets_no_figure_and_one_that_stands_does() {
     for (falls_us_per_ms, has_figure) in [(300, false), (100, true)] {
-        let finder = &mut CapacityFinder::new(0, PACE_US, None);
+        let finder = &mut CapacityFinder::new(PACE_US);
         let mut figures = (0..650).filter_map(|ms| {
             let backlog_us = 200_000 - falls_us_per_ms * ms;
             finder.step(
@@ -256,76 +269,61 @@ fn a_backlog_that_is_going_by_itself_gets_no_figure_and_one_that_stands_does() {
     }
 }
 
-/// The figure at each millisecond, under a ceiling of 1,000,000. Workers pass it all, with the backlog that goes with it.
-fn figures_of_late_workers(backlog_us: impl Fn(u64, u32) -> u64) -> Vec<u32> {
-    let (mut finder, mut done_per_s) = (CapacityFinder::new(0, PACE_US, None), 1_000_000);
+/// The figure at each millisecond, under a ceiling of 1,000,000. Workers pass it all. `turn_us` gives how late their turns come,
+/// and how long they take. The leader changes after each `term_ms`.
+fn figures_of_late_workers(term_ms: u64, turn_us: impl Fn(u64, u32) -> (u64, u64)) -> Vec<u32> {
+    let (mut finder, mut lateness, mut figure) = (CapacityFinder::new(PACE_US), Lateness::new(PACE_US), None);
     Vec::from_iter((0..20_000).map(|ms| {
-        let workers_us = backlog_us(ms, done_per_s);
-        let load = tidewater_admission::Load { workers_us, done_per_s, busy_part: 0.5, ..THROTTLING };
-        done_per_s = finder.step(1_000 * ms, load).unwrap_or(u32::MAX).min(1_000_000);
+        if ms % term_ms == 0 {
+            finder = new_leader(figure);
+        }
+        let done_per_s = figure.unwrap_or(u32::MAX).min(1_000_000);
+        let (late_us, took_us) = turn_us(ms, done_per_s);
+        lateness.note_turn(1_000 * ms, late_us, took_us);
+        let (workers_us, busy_part) = (lateness.backlog_us(), f64::from(done_per_s) / 2e6);
+        figure = finder
+            .step(1_000 * ms, tidewater_admission::Load { workers_us, done_per_s, busy_part, ..THROTTLING });
         done_per_s
     }))
 }
 
+/// A host that makes workers late makes leaders change too.
 #[test]
 fn late_workers_keep_the_capacity_that_they_carry() {
-    for late_us in [120_000, 300_000, 700_000] {
-        let figures = figures_of_late_workers(|ms, _| late_us + late_us / 500 * (ms % 55));
-        let least = |from_ms: usize| *figures[from_ms..].iter().min().unwrap();
-        assert!(
-            least(0) >= 500_000 && least(3_000) >= 950_000,
-            "{} and {} at {late_us} us",
-            least(0),
-            least(3_000)
-        );
+    for (late_us, term_ms) in
+        [(27_000, 20_000), (50_000, 20_000), (100_000, 20_000), (40_000, 500), (40_000, 2_000)]
+    {
+        let figures = figures_of_late_workers(term_ms, |ms, _| (late_us + late_us / 500 * (ms % 55), 3_000));
+        assert_eq!(figures.iter().min(), Some(&1_000_000), "at {late_us} us");
     }
 }
 
 #[test]
 fn late_workers_that_then_become_full_are_relieved() {
-    let full_us = |ms, per_s: u32| if ms < 5_000 { 0 } else { u64::from(per_s.saturating_sub(200_000)) / 2 };
-    let figures = figures_of_late_workers(|ms, per_s| 200_000 + full_us(ms, per_s));
-    let mean_us = figures[10_000..].iter().map(|&it| 200_000 + full_us(10_000, it)).sum::<u64>() / 10_000;
-    assert!(mean_us < 350_000 * 4 / 3, "a backlog of {mean_us} us, where it is 350000 at half the load");
+    let full_us = |ms, per_s: u32| if ms < 5_000 { 0 } else { u64::from(per_s.saturating_sub(200_000)) / 16 };
+    let figures =
+        figures_of_late_workers(20_000, |ms, per_s| (37_000 + full_us(ms, per_s), full_us(ms, per_s)));
+    let mean_per_s = figures[10_000..].iter().map(|&it| u64::from(it)).sum::<u64>() / 10_000;
+    // Their turns meet the target at 392,000.
+    assert!((300_000..450_000).contains(&mean_per_s), "{mean_per_s} a second were admitted");
 }
 
 #[test]
-fn late_workers_keep_their_capacity_though_executors_stall_now_and_then() {
+fn executors_that_stall_now_and_then_keep_their_capacity() {
     for (stall_ms, busy_part) in [(10, 1.0), (80, 0.5)] {
-        let (mut finder, mut done_per_s) = (CapacityFinder::new(0, PACE_US, None), 1_000_000);
+        let (mut finder, mut done_per_s) = (CapacityFinder::new(PACE_US), 1_000_000);
         for ms in 0..7_000 {
             let backlog_us = if ms % 700 < stall_ms { 120_000 } else { 0 };
-            let workers_us = 300_000;
-            let load =
-                tidewater_admission::Load { backlog_us, workers_us, done_per_s, busy_part, ..THROTTLING };
+            let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part, ..THROTTLING };
             done_per_s = finder.step(1_000 * ms, load).unwrap_or(u32::MAX).min(1_000_000);
         }
         assert!(done_per_s >= 900_000, "stalls of {stall_ms} ms took the capacity to {done_per_s}");
     }
 }
 
-/// A host that makes workers late makes leaders change too.
-#[test]
-fn late_workers_keep_their_capacity_though_leaders_change() {
-    for term_ms in [500, 1_200, 2_000] {
-        let (mut finder, mut figure) = (CapacityFinder::new(0, PACE_US, None), None);
-        for ms in 0..10_000 {
-            if ms % term_ms == 0 {
-                finder = CapacityFinder::new(1_000 * ms, PACE_US, figure);
-            }
-            let done_per_s = figure.unwrap_or(u32::MAX).min(1_000_000);
-            assert!(done_per_s >= 450_000, "terms of {term_ms} ms took it to {done_per_s} in {ms} ms");
-            let load =
-                tidewater_admission::Load { workers_us: 220_000, done_per_s, busy_part: 0.5, ..THROTTLING };
-            figure = finder.step(1_000 * ms, load);
-        }
-    }
-}
-
 #[test]
 fn a_new_leader_still_relieves_workers_whose_backlog_grows() {
-    let (mut finder, mut done_per_s, mut workers_us) =
-        (CapacityFinder::new(0, PACE_US, Some(500_000)), 500_000, 150_000);
+    let (mut finder, mut done_per_s, mut workers_us) = (new_leader(Some(500_000)), 500_000, 150_000);
     for ms in 0..4_000 {
         let load = tidewater_admission::Load { workers_us, done_per_s, busy_part: 0.5, ..THROTTLING };
         done_per_s = finder.step(1_000 * ms, load).unwrap_or(1_000_000);
@@ -339,7 +337,7 @@ fn a_new_leader_still_relieves_workers_whose_backlog_grows() {
 #[test]
 fn a_new_leader_does_not_raise_the_figure_of_a_venue_that_is_far_behind() {
     let load = tidewater_admission::Load { backlog_us: 1_500_000, done_per_s: 20_000, ..THROTTLING };
-    let finder = &mut CapacityFinder::new(0, PACE_US, Some(12_000));
+    let finder = &mut new_leader(Some(12_000));
     let most = (0..200).map(|ms| finder.step(1_000 * ms, load).unwrap()).max().unwrap();
     assert!(most <= 12_000, "the figure rose to {most}");
 }
@@ -347,12 +345,12 @@ fn a_new_leader_does_not_raise_the_figure_of_a_venue_that_is_far_behind() {
 #[test]
 fn very_late_workers_get_a_figure_from_a_leader_that_does_not_last() {
     let load = tidewater_admission::Load { workers_us: 900_000, is_throttling: false, ..THROTTLING };
-    assert!(step(&mut CapacityFinder::new(0, PACE_US, None), 0..60, load).is_some());
+    assert!(step(&mut CapacityFinder::new(PACE_US), 0..60, load).is_some());
 }
 
 #[test]
 fn late_workers_keep_their_figure_until_they_have_had_time_to_throttle() {
-    let finder = &mut CapacityFinder::new(0, PACE_US, None);
+    let finder = &mut CapacityFinder::new(PACE_US);
     let load = tidewater_admission::Load { workers_us: 300_000, is_throttling: false, ..THROTTLING };
     assert!(step(finder, 0..300, load).is_some());
     assert!(step(finder, 300..400, tidewater_admission::Load { workers_us: 230_000, ..load }).is_some());

@@ -174,10 +174,15 @@ impl Machine for Executor {
                 self.take_snapshot(now_us);
             }
         }
+        self.time_spent.begin_poll(now_us);
         self.note_time(now_us);
         self.hear_archivist(now_us, out)?;
-        let more =
-            !self.report.is_backed_up && self.queue.has_room_for_a_block() && self.execute(now_us, out)?;
+        // A wait for the archive counts as work, since admitting less would shorten it.
+        let may_run = !self.report.is_backed_up && self.queue.has_room_for_a_block();
+        let more = may_run && self.execute(now_us, out)?;
+        if may_run && !more {
+            self.time_spent.note_nothing_left();
+        }
         let again_us = self.keep_up(now_us, out).min(self.serve(now_us, out));
         Ok(if more { now_us } else { again_us })
     }

@@ -19,7 +19,7 @@ use tidewater_runner::{Job, Runner};
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Context, Outbox, Status};
-use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
+use tidewater_types::peer::{Bill, Done, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
@@ -61,6 +61,7 @@ pub struct ReplicaFeed {
     /// The anchor and the snapshot that the primary last heard of.
     reported: Option<(u64, Stored)>,
     disk_low: bool,
+    done: Done,
     /// A bit for each of its own workers whose disk was nearly full when it last spoke.
     low_workers: u64,
     reserve: Reserve,
@@ -89,6 +90,7 @@ impl ReplicaFeed {
             impassable: 0,
             reported: None,
             disk_low: false,
+            done: Done::default(),
             low_workers,
             reserve: Reserve::default(),
             policy_sent: None,
@@ -202,7 +204,7 @@ impl ReplicaFeed {
                     header,
                     snapshot,
                     disk_low: self.disk_low,
-                    done: runner.done(),
+                    done: Done { lacked_us: self.timing.lacked_us(), ..self.done },
                 },
             );
         }
@@ -379,6 +381,10 @@ impl Feed for ReplicaFeed {
         if mem::replace(&mut self.disk_low, is_low) != is_low {
             self.reported = None;
         }
+    }
+
+    fn set_done(&mut self, done: Done) {
+        self.done = done;
     }
 
     fn low_workers(&self) -> u64 {

@@ -66,6 +66,10 @@ impl Timing {
         self.least_ahead_us = None;
     }
 
+    pub fn lacked_us(&self) -> Micros {
+        self.lacked_us
+    }
+
     pub fn lack_batches(&mut self) {
         self.lacks = true;
     }

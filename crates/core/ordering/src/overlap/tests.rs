@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_admission::CapacityFinder;
 use tidewater_policy::timers::Timers;
 use tidewater_store::FakeDisk;
 use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term};
@@ -80,7 +81,9 @@ impl Rig {
         let mut own = Vertex { round: self.now_us + PACE_US, term, ..vertex(self.view.me, &self.view) };
         let mut leader = Leader::new(self.now_us, self.now_us, Start::Warm, &self.view);
         self.view.peers.all().for_each(|it| own.links[it.author.index()] = it.link());
-        leader.propose(&mut own, 0, Default::default(), &self.view).unwrap()
+        leader
+            .propose(&mut own, 0, Default::default(), &mut CapacityFinder::new(PACE_US), &self.view)
+            .unwrap()
     }
 }
 

@@ -58,13 +58,14 @@ fn play(venue: Venue) -> Run {
             Batch::new(LANE, 0, Tip { seq: seq - 1, digest: 0 }, None, vec![0; bytes as usize].into());
         queue.push(now_us, PackedBatch(batch), 0);
         loop {
-            let links = (0..6).map(|peer| {
+            let links = std::array::from_fn(|replica| {
+                let peer = replica.checked_sub(1)?;
                 let (mut link, rate) = (SendQueue::default(), venue.links[peer]);
                 let queued_bytes = (links_free_us[peer] + ROUND_TRIP_US).saturating_sub(now_us) * rate;
                 link.measure(now_us, queued_bytes, 0, rate * ROUND_TRIP_US);
-                link
+                Some([SendQueue::default(), link])
             });
-            if queue.pop(now_us, links).is_none() {
+            if queue.pop(now_us, &links).is_none() {
                 break;
             }
             disks_free_us = disks_free_us.max(now_us) + bytes / venue.disks;

@@ -10,9 +10,15 @@ use tidewater_types::Micros;
 
 /// The least rate that the window allows, about 300,000 packed cancels a second. So a burst need not wait for it to grow, and
 /// a delay that is no queue, as on a busy host, cannot shut it.
-const TRUSTED_BYTES_PER_US: u64 = 8;
+const TRUSTED_BYTES_PER_MS: u64 = 8_000;
 /// The same once disks are seen to be the queue. Light batches wait for the same syncs.
-const SLOW_DISKS_BYTES_PER_US: u64 = 1;
+const SLOW_DISKS_BYTES_PER_MS: u64 = 250;
+/// A round is then at most this much longer than the quickest certificate.
+const SLOW_DISKS_QUEUE_US: Micros = 15_000;
+/// The quickest is taken to get a microsecond slower in so many.
+const FORGOTTEN_EVERY: Micros = 200;
+/// Disks are no longer slow once syncs have been quick for so long. One may be quick only because the window has been small.
+const QUICK_SYNCS_US: Micros = 500_000;
 /// After so long with no heavy batch, no delay is of their making.
 const IDLE_US: Micros = 1_000_000;
 
@@ -33,10 +39,12 @@ pub struct Window {
     certified_us: Micros,
     /// What gets certified in a round, going by the last certificate.
     round_bytes: u64,
+    /// The least that a certificate has lately taken.
+    quickest_us: Micros,
     /// The batches that this worker's own disk has yet to sync, and when each left.
     unsynced: VecDeque<(u64, Micros)>,
-    /// A certificate has been overdue, and this worker's syncs have been slow ever since.
-    are_disks_slow: bool,
+    /// A certificate has been overdue while this worker's sync was slow. When its last slow sync since then was.
+    slow_sync_us: Option<Micros>,
 }
 
 impl Window {
@@ -48,14 +56,16 @@ impl Window {
             certified_bytes: 0,
             certified_us: 0,
             round_bytes: 0,
+            quickest_us: timers.certificate_us,
             unsynced: VecDeque::new(),
-            are_disks_slow: false,
+            slow_sync_us: None,
         }
     }
 
     pub fn has_room(&self) -> bool {
-        let least_per_us = if self.are_disks_slow { SLOW_DISKS_BYTES_PER_US } else { TRUSTED_BYTES_PER_US };
-        self.left_bytes - self.certified_bytes < self.round_bytes.max(least_per_us * self.round_us)
+        let least_per_ms =
+            if self.slow_sync_us.is_some() { SLOW_DISKS_BYTES_PER_MS } else { TRUSTED_BYTES_PER_MS };
+        self.left_bytes - self.certified_bytes < self.round_bytes.max(least_per_ms * self.round_us / 1_000)
     }
 
     /// When the last certificate came.
@@ -77,22 +87,25 @@ impl Window {
 
     /// The lane is certified up to one batch, and on this worker's disk up to another.
     pub fn follow(&mut self, now_us: Micros, certified: u64, synced: u64, timers: &Timers) {
-        if let Some(&(oldest, left_us)) = self.unsynced.front() {
-            if now_us > left_us + self.round_us / 4 {
-                self.are_disks_slow |=
-                    self.uncertified.front().is_some_and(|it| now_us > it.left_us + self.round_us);
-            } else if oldest <= synced {
-                self.are_disks_slow = false;
-            }
+        let is_overdue = self.uncertified.front().is_some_and(|it| now_us > it.left_us + self.round_us);
+        let is_slow = self.unsynced.front().is_some_and(|&(_, left_us)| now_us > left_us + self.round_us / 4);
+        if is_slow && (is_overdue || self.slow_sync_us.is_some()) {
+            self.slow_sync_us = Some(now_us);
         }
+        self.slow_sync_us.take_if(|slow_us| now_us > *slow_us + QUICK_SYNCS_US);
         while self.unsynced.pop_front_if(|(seq, _)| *seq <= synced).is_some() {}
         while let Some(batch) = self.uncertified.pop_front_if(|it| it.seq <= certified) {
             let took_us = (now_us - batch.left_us).max(1);
-            self.round_bytes = (batch.left_bytes - batch.certified_bytes) * self.round_us / took_us;
+            self.quickest_us = took_us.min(self.quickest_us + (now_us - self.certified_us) / FORGOTTEN_EVERY);
+            let round_us = match self.slow_sync_us {
+                Some(_) => self.round_us.min(self.quickest_us + SLOW_DISKS_QUEUE_US),
+                None => self.round_us,
+            };
+            self.round_bytes = (batch.left_bytes - batch.certified_bytes) * round_us / took_us;
             (self.certified_bytes, self.certified_us) = (batch.left_bytes, now_us);
         }
         if self.uncertified.is_empty() && now_us > self.certified_us + IDLE_US {
-            (self.round_us, self.are_disks_slow) = (timers.certificate_us, false);
+            self.round_us = timers.certificate_us;
         }
     }
 }

@@ -35,7 +35,7 @@ pub enum Message {
     LogIsWhole,
 }
 
-/// A batch up to this size rides in the cancel lane's packet. A larger one must not, since a burst of
+/// A batch of orders up to this size rides in the cancel lane's packet. A larger one must not, since a burst of
 /// them would fill the connection's congestion window.
 const SMALL_BATCH_BYTES: usize = 1 << 10;
 const SHORT_RUN_ANCHORS: usize = 1_024;
@@ -46,7 +46,12 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Worker(ToWorker::Batch { batch: PackedBatch(batch), .. }) => {
-                batch.lane.kind != LaneKind::Cancels && batch.body.len() > SMALL_BATCH_BYTES
+                match batch.lane.kind {
+                    LaneKind::Cancels => false,
+                    LaneKind::Orders => batch.body.len() > SMALL_BATCH_BYTES,
+                    // Many small ones may leave their author's queue at once.
+                    LaneKind::Heavy => true,
+                }
             }
             // The last, short run must not be overtaken by the vertices that follow on from it.
             Self::Primary(ToPrimary::Anchors { anchors, .. }) => anchors.len() > SHORT_RUN_ANCHORS,

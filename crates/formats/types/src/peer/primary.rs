@@ -84,12 +84,17 @@ pub enum ToPrimary {
 /// would make a mass quote seem a fifth of the work that it is, and its pull ten times.
 pub const BYTES_PER_PART: u32 = 48;
 
-/// All that an executor has run since it started.
+/// All that an executor has run since it started. It tells only the primary of its own process, so this may change in any release.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Done {
     pub cost: u64,
     /// The list prices, in [`BYTES_PER_PART`].
     pub bytes: u64,
+    /// For how long it has had nothing that it could run, and for how much of that a commit lacked its batches.
+    pub idle_us: Micros,
+    pub lacked_us: Micros,
+    /// How long its seals have taken.
+    pub sealing_us: Micros,
 }
 
 /// What an executor has on its disk.

@@ -71,6 +71,8 @@ struct Segment {
 #[derive(Clone, Default)]
 pub struct Connection {
     pub session: Session,
+    /// The time that its packets have lately spent in queues, smoothed as TCP smooths its round trip.
+    pub delay_us: Micros,
     carried: Carried,
     largest_bytes: u64,
     /// On a perfect path: where each message ends, and when the sender learns that it has arrived.
@@ -210,6 +212,7 @@ impl Connection {
         }
         let is_used = 2.0 * f64::from(self.flying) >= self.window;
         self.flying -= 1;
+        self.delay_us = (7 * self.delay_us + flight.queued_us) / 8;
         let growth = match congestion {
             Congestion::Tolerant if flight.queued_us > TOLERATED_QUEUE_US => -0.25,
             _ if !is_used => 0.0,

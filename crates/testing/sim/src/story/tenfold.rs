@@ -166,10 +166,9 @@ fn of_grants_makes_nobody_late() {
     assert_within(5, &play(Flood { action: grant, ..TENFOLD }));
 }
 
-/// Its floors add up to more than the executors run, and what keeps to a floor is never held back.
+/// Its floors add up to more than the executors run, and what keeps to a floor is light.
 #[test]
-#[should_panic(expected = "seed 0 failed: broken: stalled")]
-fn known_issue_of_a_crowd_that_is_nearly_alone_makes_nobody_late() {
+fn of_a_crowd_that_is_nearly_alone_makes_nobody_late() {
     play(Flood { quiet_weight: 1, ..TENFOLD });
 }
 

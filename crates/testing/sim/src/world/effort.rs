@@ -24,6 +24,8 @@ pub struct Effort {
     cost_done: u64,
     /// What it says leaves no sooner, since it speaks of work that ends then.
     pub(super) done_us: Micros,
+    /// How long it was busy after the last poll.
+    pub(super) turn_us: Micros,
 }
 
 impl Effort {
@@ -54,6 +56,8 @@ impl Effort {
 
     /// How long it is busy after this poll.
     pub(super) fn take_us(&mut self) -> Micros {
-        (mem::take(&mut self.entries) * self.entry_us + mem::take(&mut self.bytes) * self.byte_us) as Micros
+        self.turn_us = (mem::take(&mut self.entries) * self.entry_us
+            + mem::take(&mut self.bytes) * self.byte_us) as Micros;
+        self.turn_us
     }
 }

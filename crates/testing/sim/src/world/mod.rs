@@ -294,6 +294,7 @@ impl<'a> World<'a> {
         let (id, now) = (node.id, node.now(now_us));
         let Some(program) = &mut node.program else { return Ok(()) };
         std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
+        self.outbox.set_turn_us(self.efforts[index].turn_us);
         let polled = program.machine().poll(now, &mut self.outbox);
         std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
         let due_us = match polled {

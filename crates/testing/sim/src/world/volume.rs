@@ -2,8 +2,8 @@
 
 use tidewater_types::Micros;
 
-/// A longer write takes turns with those of the replica's other nodes.
-const PIECE_BYTES: u64 = 256 << 10;
+/// A longer write takes turns with those of the replica's other nodes. A real archive syncs in pieces of this size.
+const PIECE_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
 pub struct Volume {

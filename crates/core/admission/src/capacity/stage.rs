@@ -1,0 +1,159 @@
+//! The rule for one stage.
+//!
+//! Its *speed* is what it delivers in a second of being busy. It sets no limit until the [onset](super::onset) of an overload.
+//! The limit is then a tenth below the speed, and by more to work the backlog off by a deadline. While there is no backlog a
+//! higher speed is tried, ever faster, until that meets one or all that is offered fits.
+
+use tidewater_types::Micros;
+
+use super::onset::{Onset, PATIENCE_S};
+use super::standing::Standing;
+use crate::seconds;
+
+/// The most of the speed that is admitted. A stage that is always busy never makes up for a stall, and a slower replica falls
+/// behind for good.
+const MOST_PART: f64 = 0.9;
+/// The least. Quiet holders pass a backlog, so a deep cut would hurt them more than a long one does.
+const LEAST_PART: f64 = 0.4;
+/// The backlog with which an overload begins is to be gone after this long, since shares must be even after two seconds. Any
+/// later one is worked off over the shorter time.
+const DRAIN_S: f64 = 1.5;
+const LEAST_DRAIN_S: f64 = 0.4;
+/// The speed is a mean over about this time.
+const MEMORY_S: f64 = 0.5;
+/// After `t` seconds with no backlog, the logarithm of the speed that is tried rises by this times `t` a second.
+const PROBE_PER_S2: f64 = 0.1;
+/// The same for `t³`, where nothing shows how busy the stage is and nothing at all has waited. It stays near what was measured
+/// for a second, and finds three times that in two.
+const BLIND_PROBE_PER_S4: f64 = 0.3;
+/// A limit of which less than this part is used says nothing of a higher one, and stays where it is. After this long it is
+/// given up, since something else must be what throttles.
+const USED_PART: f64 = 0.7;
+const UNUSED_S: f64 = 1.0;
+/// A backlog at less than this rate more likely comes from a busy host than from the load, and shedding would
+/// reach quiet holders without curing it. So the limit falls further only as the backlog grows past `SEVERE_S`.
+const MODEST_PER_S: f64 = 100_000.0;
+const SEVERE_S: f64 = 0.5;
+
+/// What is known of a stage at one step.
+#[derive(Clone, Copy)]
+pub struct Report {
+    pub now_us: Micros,
+    pub span_s: f64,
+    pub backlog_us: Micros,
+    /// With none, the stage is known to be busy only while it has a backlog.
+    pub busy_part: Option<f64>,
+    /// The least and the most that its work is worth, in admitted cost.
+    pub work_per_s: (f64, f64),
+    pub is_throttling: bool,
+    pub is_flood: bool,
+}
+
+pub struct Stage {
+    target_s: f64,
+    standing: Standing,
+    onset: Onset,
+    /// How long the backlog has been over the target, and how long under it. One of them is 0.
+    behind_s: f64,
+    clear_s: f64,
+    /// How long nothing at all has waited.
+    empty_s: f64,
+    unused_s: f64,
+    speed_per_s: f64,
+    /// The busy time that the speed rests on. It fades.
+    busy_s: f64,
+    /// The speed that the limit goes by. It is higher while there is no backlog.
+    tried_per_s: f64,
+    is_limiting: bool,
+    limited_s: f64,
+}
+
+impl Stage {
+    pub fn new(target_us: Micros) -> Self {
+        Self {
+            target_s: seconds(target_us),
+            standing: Standing::new(target_us),
+            onset: Onset::default(),
+            behind_s: 0.0,
+            clear_s: 0.0,
+            empty_s: 0.0,
+            unused_s: 0.0,
+            speed_per_s: 0.0,
+            busy_s: 0.0,
+            tried_per_s: 0.0,
+            is_limiting: false,
+            limited_s: 0.0,
+        }
+    }
+
+    pub fn is_limiting(&self) -> bool {
+        self.is_limiting
+    }
+
+    /// A speed that has been measured counts for more than this limit, which may have been working a backlog off.
+    pub fn limit_to(&mut self, per_s: f64) {
+        if self.is_limiting {
+            return;
+        }
+        if self.busy_s == 0.0 {
+            (self.speed_per_s, self.busy_s) = (per_s / MOST_PART, MEMORY_S / 5.0);
+        }
+        (self.is_limiting, self.clear_s, self.empty_s, self.unused_s) = (true, 0.0, 0.0, 0.0);
+    }
+
+    pub fn note_seal(&mut self, now_us: Micros) {
+        self.standing.note_seal(now_us);
+    }
+
+    /// The cost a second to admit, if this stage sets a limit.
+    pub fn step(&mut self, report: Report) -> Option<f64> {
+        let Report { span_s, work_per_s: (_, done_per_s), .. } = report;
+        let backlog_s = self.standing.part_s(report.now_us, report.backlog_us);
+        let excess_s = (backlog_s - self.target_s).max(0.0);
+        let is_behind = excess_s > 0.0;
+        (self.behind_s, self.clear_s) =
+            if is_behind { (self.behind_s + span_s, 0.0) } else { (0.0, self.clear_s + span_s) };
+        self.empty_s = if report.backlog_us == 0 { self.empty_s + span_s } else { 0.0 };
+        self.measure(report, is_behind);
+        if is_behind || !self.is_limiting || self.tried_per_s < self.speed_per_s {
+            self.tried_per_s = self.speed_per_s;
+        }
+
+        let is_used = is_behind || done_per_s > USED_PART * MOST_PART * self.tried_per_s;
+        self.unused_s = if is_used { 0.0 } else { self.unused_s + span_s };
+        let is_over = self.clear_s >= PATIENCE_S && !report.is_throttling || self.unused_s >= UNUSED_S;
+        self.is_limiting &= !is_over;
+        self.is_limiting |= self.onset.is_due(span_s, excess_s, self.behind_s, report.is_flood);
+        self.limited_s = if self.is_limiting { self.limited_s + span_s } else { 0.0 };
+        if !self.is_limiting {
+            return None;
+        }
+        if is_used {
+            let blind_per_s =
+                if report.busy_part.is_none() { BLIND_PROBE_PER_S4 * self.empty_s.powi(3) } else { 0.0 };
+            self.tried_per_s *= 1.0 + blind_per_s.max(PROBE_PER_S2 * self.clear_s) * span_s;
+        }
+        let least_per_s = MODEST_PER_S / (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
+        self.speed_per_s = self.speed_per_s.max(least_per_s);
+        let part = MOST_PART - excess_s / (DRAIN_S - self.limited_s).max(LEAST_DRAIN_S);
+        Some((self.tried_per_s * part.max(LEAST_PART)).max(least_per_s))
+    }
+
+    fn measure(
+        &mut self,
+        Report { span_s, busy_part, work_per_s: (least, most), .. }: Report,
+        is_behind: bool,
+    ) {
+        if busy_part.is_none() && !is_behind {
+            self.speed_per_s = self.speed_per_s.max(least);
+        }
+        let busy_part = busy_part.unwrap_or(is_behind.into());
+        self.busy_s = self.busy_s * (-span_s / MEMORY_S).exp() + busy_part * span_s;
+        if busy_part * span_s > 0.0 {
+            // A stage works in larger lots as it gets busier, so only a backlog shows that a limit is too high.
+            let most = if self.is_limiting && !is_behind { f64::MAX } else { most / busy_part };
+            let seen_per_s = self.speed_per_s.clamp(least / busy_part, most);
+            self.speed_per_s += (seen_per_s - self.speed_per_s) * busy_part * span_s / self.busy_s;
+        }
+    }
+}
