@@ -178,7 +178,7 @@ impl Registry {
 
     #[inline]
     pub fn is_retired(&self, sender: SenderId) -> bool {
-        self.retired.contains(&sender)
+        (self.is_rekeyed(sender) || sender.operates()) && self.retired.contains(&sender)
     }
 
     /// Whether a key of the sender's has been replaced or retired.

@@ -8,12 +8,13 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::{Plain, PlainKind};
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::peer::Notice;
-use tidewater_types::{AccountId, Class, Effect, Fate, GatewayId, Outcome, Rejection};
+use tidewater_types::{AccountId, Class, Effect, Fate, Outcome, Rejection};
 
 use super::admit::Applicant;
 use super::cancels::cancelled;
 use super::claim::Claim;
 use super::cost::arrival;
+use super::intake::Notices;
 use super::piece::{Item, Piece};
 use crate::Engine;
 use crate::books::Guesses;
@@ -26,7 +27,7 @@ const NEAR: usize = 3;
 
 impl Engine {
     #[inline(never)]
-    pub(super) fn run_piece(&mut self, piece: &Piece, notify: &mut impl FnMut(GatewayId, Notice)) {
+    pub(super) fn run_piece(&mut self, piece: &Piece, notices: &mut Notices) {
         // Only a seal makes anything overdue. That bug is planted in `commit`.
         let is_open = self.books.shortcuts.are_on()
             && !self.books.any_overdue(&self.access)
@@ -36,16 +37,16 @@ impl Engine {
             self.warm(rest.get(NEAR - 1).unwrap_or(item));
             let done = match plain.kind {
                 _ if *is_decoded || !is_open => None,
-                PlainKind::Cancel => self.cancel_directly(item, notify),
+                PlainKind::Cancel => self.cancel_directly(item, notices),
                 _ if !item.is_post_only() => None,
-                PlainKind::Place => self.place_directly(item, PlainKind::Place, notify),
-                PlainKind::Replace => self.place_directly(item, PlainKind::Replace, notify),
+                PlainKind::Place => self.place_directly(item, PlainKind::Place, notices),
+                PlainKind::Replace => self.place_directly(item, PlainKind::Replace, notices),
             };
             if done.is_none() {
                 direct -= 1;
                 match is_decoded {
-                    true => self.run_in_full(decoded.next().expect("it was decoded"), notes, notify),
-                    false => self.run_in_full(&plain.decode(plain.kind), notes, notify),
+                    true => self.run_in_full(decoded.next().expect("it was decoded"), notes, notices),
+                    false => self.run_in_full(&plain.decode(plain.kind), notes, notices),
                 }
             }
         }
@@ -93,13 +94,13 @@ impl Engine {
     fn cancel_directly(
         &mut self,
         item @ Item { plain, notes, .. }: &Item,
-        notify: &mut impl FnMut(GatewayId, Notice),
+        notices: &mut Notices,
     ) -> Option<()> {
         self.books.alive_at(item.named(), notes.named.slot)?;
         let opening = self.opening_for(item)?;
         if self.admit_plain(plain, Class::Cancel) {
             let old = self.trading().unrest(notes.named);
-            self.conclude_plain((plain, PlainKind::Cancel), opening, (old.account, cancelled(&old)), notify);
+            self.conclude_plain((plain, PlainKind::Cancel), opening, (old.account, cancelled(&old)), notices);
         }
         Some(())
     }
@@ -110,7 +111,7 @@ impl Engine {
         &mut self,
         item @ Item { plain, notes, .. }: &Item,
         kind: PlainKind,
-        notify: &mut impl FnMut(GatewayId, Notice),
+        notices: &mut Notices,
     ) -> Option<()> {
         if kind == PlainKind::Replace {
             self.books
@@ -134,12 +135,12 @@ impl Engine {
         }
         match self.run_order(&Incoming::plain(name, &terms), claim, None) {
             Ok(effect) if self.block.meter.steps == 0 => {
-                self.conclude_plain((plain, kind), opening, (terms.account, effect), notify);
+                self.conclude_plain((plain, kind), opening, (terms.account, effect), notices);
             }
-            result => notify(
+            result => notices.push((
                 plain.gateway(),
                 Notice { sender, key, fate: self.rejoin_commit(plain, claim, result) },
-            ),
+            )),
         }
         Some(())
     }
@@ -150,13 +151,13 @@ impl Engine {
         (plain, kind): (&Plain, PlainKind),
         opening: Opening,
         (account, effect): (AccountId, Effect),
-        notify: &mut impl FnMut(GatewayId, Notice),
+        notices: &mut Notices,
     ) {
         let name @ OrderRef { sender, key } = plain.name();
         let (content, outcome) = (plain.fingerprint(kind), Outcome { height: self.block.height(), effect });
         self.keys.fill(opening, name, content, outcome);
         self.block.ran_plain((plain, kind), Some(account), effect);
-        notify(plain.gateway(), Notice { sender, key, fate: Fate::Ran { content, outcome } });
+        notices.push((plain.gateway(), Notice { sender, key, fate: Fate::Ran { content, outcome } }));
     }
 
     /// For an order that has failed, or must pay for extra work.

@@ -22,11 +22,14 @@ pub struct Applied {
     pub malformed: usize,
 }
 
+/// Those of one piece. They are gathered so that the engine's longest loop is compiled once, here, whoever is told.
+pub(super) type Notices = Vec<(GatewayId, Notice)>;
+
 /// None of it is state.
 #[derive(Default)]
 pub struct Intake {
-    /// Kept between calls for its memory.
-    piece: Option<Box<Piece>>,
+    /// Kept between calls for their memory.
+    scratch: Option<Box<(Piece, Notices)>>,
     entries_in_commit: usize,
     pub(super) direct_total: u64,
 }
@@ -61,16 +64,20 @@ impl Engine {
     /// split over calls changes nothing.
     pub fn apply_bodies(&mut self, bodies: &[&[u8]], notify: &mut impl FnMut(GatewayId, Notice)) -> Applied {
         let (mut reader, mut applied) = (Reader::new(bodies), Applied::default());
-        let mut piece = self.intake.piece.take().unwrap_or_default();
+        let mut scratch = self.intake.scratch.take().unwrap_or_default();
+        let (piece, notices) = &mut *scratch;
         while let entries @ 1.. =
             piece.read(&mut reader, self.books.shortcuts.piece(), self.rules(), &mut applied)
         {
             piece.load(self);
-            self.run_piece(&piece, notify);
+            self.run_piece(piece, notices);
+            for (gateway, notice) in notices.drain(..) {
+                notify(gateway, notice);
+            }
             self.accounts.index_mut().catch_up(entries / ENTRIES_PER_CHANGE);
             self.block.catch_up();
         }
-        self.intake.piece = Some(piece);
+        self.intake.scratch = Some(scratch);
         self.intake.entries_in_commit += applied.entries;
         applied
     }

@@ -29,10 +29,11 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::peer::Notice;
-use tidewater_types::{Action, Class, Effect, Entry, Fate, GatewayId, Rejection};
+use tidewater_types::{Action, Class, Effect, Entry, Fate, Rejection};
 
 pub use self::claim::{Claim, Phase};
 use self::grants::Role;
+use self::intake::Notices;
 pub use self::intake::{Applied, Intake};
 use self::outcome::Verdict;
 pub use self::queues::SealQueues;
@@ -43,18 +44,11 @@ use crate::incoming::Incoming;
 
 impl Engine {
     /// Takes an entry through every step. It gets no notice if it is refused.
-    #[inline(always)]
-    fn run_in_full(&mut self, routed: &Routed, notes: &Notes, notify: &mut impl FnMut(GatewayId, Notice)) {
-        if let Some(fate) = self.fate_at_commit(routed, notes) {
-            notify(routed.gateway, Notice { sender: routed.entry.sender, key: routed.entry.key, fate });
-        }
-    }
-
     #[inline(never)]
-    fn fate_at_commit(&mut self, routed: &Routed, notes: &Notes) -> Option<Fate> {
-        let mut fate = None;
-        self.commit(routed, routed.entry.action.fingerprint(), notes, |it| fate = Some(it));
-        fate
+    fn run_in_full(&mut self, routed: &Routed, notes: &Notes, notices: &mut Notices) {
+        let Entry { sender, key, ref action } = routed.entry;
+        let tell = |fate| notices.push((routed.gateway, Notice { sender, key, fate }));
+        self.commit(routed, action.fingerprint(), notes, tell);
     }
 
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
