@@ -5,6 +5,7 @@
 //! from `FIRST_SEED` on.
 
 mod differential;
+mod netting;
 mod rough;
 mod shortcuts;
 

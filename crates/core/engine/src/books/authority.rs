@@ -27,6 +27,8 @@ impl Trading<'_> {
         if is_listed { Ok(Authority { is_limited }) } else { Err(Rejection::UnknownMarket) }
     }
 
+    /// It may fail wrongly unless the account is [netted](Self::net).
+    ///
     /// A reduce-only order adds nothing by itself. But the other orders on its side may have been let through because of
     /// the position that it closes.
     #[inline(never)]

@@ -3,7 +3,7 @@
 use tidewater_types::{AccountId, MarketId, SenderId, Side, Size};
 
 use crate::accounts::Accounts;
-use crate::limits::{MAX_MARKETS, MAX_POSITION_LOTS};
+use crate::limits::MAX_MARKETS;
 use crate::markets::Markets;
 use crate::store::{BitBag, Keyed, Slot};
 
@@ -52,18 +52,6 @@ impl Unnetted {
     }
 }
 
-/// The most margin that a lot of an unnetted order can need. `None` if there can be no such order, since its market has
-/// tiers or its position may be isolated: one more lot may then raise the margin of others.
-#[inline(always)]
-pub fn gross_lot_margin(
-    (accounts, markets): (&Accounts, &Markets),
-    account: AccountId,
-    market: MarketId,
-) -> Option<i64> {
-    let has_tiers = markets.terms(market).plain_lots < MAX_POSITION_LOTS as i64;
-    accounts.most_lot_margin(markets, account, market).filter(|_| !has_tiers)
-}
-
 /// A cancel touches only the first of its two cache lines.
 #[derive(Clone)]
 #[repr(C, align(128))]
@@ -110,19 +98,27 @@ impl Basket {
     }
 
     /// Returns the new [`gross`](Self::gross). `None` if only netting can tell.
+    ///
+    /// An order joins only if its side of its position reaches no tier, and no later one takes that side further without netting
+    /// it. So each lot has a rate of its own, unless the tiers have changed since.
     pub fn recount(&mut self, (accounts, markets): (&Accounts, &Markets)) -> Option<i64> {
+        let are_tiers_new = self.bounded_since < markets.tiered_since();
         let add = |sum: i64, it: Unnetted| {
-            let each = gross_lot_margin((accounts, markets), self.account, it.market())?;
+            (!are_tiers_new || !markets.terms(it.market()).has_tiers()).then_some(())?;
+            let each = accounts.most_lot_margin(markets, self.account, it.market())?;
             sum.checked_add(each.checked_mul(it.lots())?)
         };
-        self.gross = self.orders.iter().try_fold(0, add).unwrap_or(i64::MAX);
+        self.gross = self.orders.iter().try_fold(0, add)?;
         self.bounded_since = markets.bounded_since();
         self.gross(markets)
     }
 
+    /// At least the lots of its orders on this side of that market, and 0 if it is empty. To leave out the orders that have gone
+    /// would take three times as long.
     #[inline]
-    pub fn lots_on(&self, market: MarketId, side: Side) -> i64 {
-        let book = book_number(market, side);
-        self.orders.sum(|it| i64::from(it.terms >> SIZE_BITS == book) * it.lots())
+    pub fn most_lots_on(&self, market: MarketId, side: Side) -> i64 {
+        let book = book_number(market, side) << SIZE_BITS;
+        let lots = self.orders.with_stale().iter().map(|it| it.terms ^ book);
+        lots.fold(0, |sum: u32, lots| sum.wrapping_add(if lots < 1 << SIZE_BITS { lots } else { 0 })).into()
     }
 }

@@ -1,11 +1,12 @@
 //! The one quick test of an order: that it is far from every limit on its price, its size and its margin.
 //!
 //! It may say no where the exact checks in [`place`](super::place) would say yes, and never the other way round. It reads no
-//! position and no stake. The limits of a grant are checked apart.
+//! stake, and a position only in a market with tiers. The limits of a grant are checked apart.
 
 use tidewater_types::{AccountId, Order, Price, SenderId, TimeInForce};
 
 use super::{Books, Trading};
+use crate::accounts::Accounts;
 use crate::limits::{MAX_OPEN_ORDERS, has_room_for_order};
 use crate::markets::reaches;
 
@@ -50,7 +51,8 @@ impl Trading<'_> {
             && size >= terms.min_size
             && open.max(stakes.orders_of(sender)) < MAX_OPEN_ORDERS
             && has_room_for_order(open, orders.len(), self.accounts.len())
-            && most_lots <= terms.plain_lots as u64;
+            && (most_lots <= terms.plain_lots as u64
+                || self.books.lots_reached(self.accounts, &{ *order }) <= terms.plain_lots);
         passes.then_some(())?;
         // As if no lot of it closed the position.
         let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(terms.mark.0))).max(0);
@@ -61,5 +63,14 @@ impl Trading<'_> {
             _ => self.markets[market].fee(price, size.0.into(), self.taker_fee_ppm(order).max(0)),
         };
         Some(i128::from(each.checked_mul(size.0.into())?) + fee)
+    }
+}
+
+impl Books {
+    /// At least what the position would be if the order filled, with all others on its side.
+    #[inline(never)]
+    fn lots_reached(&self, accounts: &Accounts, order: &Order) -> i64 {
+        let (held, open) = self.lots_held_and_open(accounts, order);
+        held.abs() + open + i64::from(order.size.0)
     }
 }

@@ -271,7 +271,8 @@ impl Levels {
     #[inline(always)]
     pub fn add(&mut self, order: &Resting, slot: Slot, guess: Slot) -> (Slot, QueuePlace) {
         let id = level_id(order.market, order.side, order.price);
-        let at = self.slab.find_near(id, guess).map(|(at, _)| at).unwrap_or_else(|| self.open(id));
+        let is_guessed = self.slab.get(guess).is_some_and(|level| level.id == id);
+        let at = if is_guessed { guess } else { self.find_or_open(id) };
         let Ladder { largest, .. } = &mut self.ladders[usize::from(order.market.0)][order.side as usize];
         if order.remaining > *largest {
             *largest = order.remaining;
@@ -347,6 +348,10 @@ impl Levels {
     }
 
     #[inline(never)]
+    fn find_or_open(&mut self, id: LevelId) -> Slot {
+        self.slab.find(id).unwrap_or_else(|| self.open(id))
+    }
+
     fn open(&mut self, id: LevelId) -> Slot {
         let slot = self.slab.insert(Level {
             id,

@@ -199,6 +199,11 @@ impl Books {
     }
 
     #[cfg(test)]
+    pub fn unnetted(&self) -> usize {
+        self.orders.sorted().filter(|order| order.basket().is_some()).count()
+    }
+
+    #[cfg(test)]
     pub fn has_put_back(&self) -> bool {
         self.sweeps.has_put_back
     }

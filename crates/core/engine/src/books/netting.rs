@@ -9,15 +9,15 @@
 //!
 //! | it must | as do |
 //! |---|---|
-//! | Show that it passes with the gross margin, and so would with the exact | Nearly all orders and fills |
-//! | [Net](Trading::net) the account first, which moves a few hundred orders at most | The exact checks of an order, withdrawals, a change of leverage |
-//! | [Add](Books::lots_held_and_open) the basket's lots to those behind the position | Queries, limits on grants, a fill that may lack margin |
+//! | Show that it passes with a bound, and so would with the exact figure | Nearly all orders and fills |
+//! | [Net](Trading::net) the account first, which moves a few hundred orders at most | The exact checks of an order or a stop, withdrawals, a change of leverage |
+//! | [Add](OpenLots) the basket's lots to copies of the positions | Queries, a fill that may lack margin |
 
 use std::collections::BTreeMap;
 
 use tidewater_types::{AccountId, MarketId, Order};
 
-use super::basket::{Unnetted, gross_lot_margin};
+use super::basket::Unnetted;
 use super::order::{Location, Resting};
 use super::stakes::{ALL_MARKETS, StakeId};
 use super::{Books, Trading};
@@ -38,7 +38,7 @@ impl Trading<'_> {
         let &Resting { account, sender, market, side, remaining, .. } = order;
         // A mass quote finds its old quotes through their stake.
         (!order.is_quote()).then_some(())?;
-        let each = gross_lot_margin((self.accounts, self.markets), account, market)?;
+        let each = self.accounts.most_lot_margin(self.markets, account, market)?;
         let item = Unnetted::new(slot, market, side, remaining)?;
         let mut at = self.books.stakes.basket_slot(account);
         if self.books.stakes.baskets.get(at).is_none_or(|basket| basket.sender != sender) {
@@ -103,13 +103,14 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// The lots of the account's position, and those of all its orders on this side of that market.
+    /// The lots of the account's position, and at least those of all its orders on this side of that market. That is exact
+    /// once it is netted.
     #[inline]
     pub(super) fn lots_held_and_open(&self, accounts: &Accounts, order: &Order) -> (i64, i64) {
         let &Order { account, market, side, .. } = order;
         let position = accounts.positions().by_id((account, market));
         let (held, netted) = position.map_or((0, 0), |it| (it.lots, it.open_lots[side as usize]));
-        (held, netted + self.stakes.basket_of(account).map_or(0, |basket| basket.lots_on(market, side)))
+        (held, netted + self.stakes.basket_of(account).map_or(0, |basket| basket.most_lots_on(market, side)))
     }
 
     /// What netting the account would add to its initial margin.

@@ -31,6 +31,8 @@ pub struct Notes {
     is_netted: bool,
     /// Its sender's authority must be looked up.
     has_grant: bool,
+    /// Its position will be read, since its market has tiers.
+    has_tiers: bool,
 }
 
 impl Default for Notes {
@@ -43,6 +45,7 @@ impl Default for Notes {
             hash: 0,
             is_netted: false,
             has_grant: false,
+            has_tiers: false,
         }
     }
 }
@@ -191,7 +194,7 @@ impl Loader<'_> {
         self,
         order @ &Placing { account, sender, market, .. }: &Placing,
         stage: usize,
-        Notes { level, is_stale, is_netted, has_grant, .. }: &mut Notes,
+        Notes { level, is_stale, is_netted, has_grant, has_tiers, .. }: &mut Notes,
     ) -> bool {
         let Books { stakes, levels, orders, .. } = self.books;
         match stage {
@@ -201,26 +204,29 @@ impl Loader<'_> {
                 }
                 stakes.prefetch_counts(account, sender);
                 self.accounts.prefetch_margin(account);
+                self.markets.prefetch(market);
                 self.access.grants().prefetch_unrestricted(account);
             }
             1 => {
                 stakes.baskets.prefetch_row(stakes.basket_slot(account));
-                level.slot = if order.may_rest { guess(&levels.slab, level.hash) } else { NONE };
+                level.slot = if order.may_rest { levels.slab.glance(level.hash) } else { NONE };
+                levels.slab.prefetch_row(level.slot);
                 *is_stale = self.accounts.is_stale(self.markets, account);
                 *is_netted = stakes.is_netting(account) & order.may_rest;
                 *has_grant = !self.access.grants().is_surely_unrestricted(account, sender);
+                *has_tiers =
+                    usize::from(market.0) < self.markets.len() && self.markets.terms(market).has_tiers();
             }
             2 if order.may_rest => {
                 orders.prefetch_insertion_at(order.hash);
                 orders.prefetch_free(order.ahead);
-                self.markets.prefetch(market);
                 levels.prefetch_sides(market);
                 stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_insertion());
                 levels.slab.get(level.slot).inspect(|level| levels.queues.prefetch_end(level.orders));
             }
             _ => {}
         }
-        *is_stale | *is_netted | *has_grant | order.may_take
+        *is_stale | *is_netted | *has_grant | *has_tiers | order.may_take
     }
 
     /// Follows [`prefetch_order`](Self::prefetch_order) in stages 1 to 3.
@@ -232,6 +238,9 @@ impl Loader<'_> {
         }
         if order.may_take && stage < 3 {
             self.accounts.prefetch_position(account, market, stage - 1);
+        }
+        if notes.has_tiers && stage > 1 {
+            self.prefetch_lots(order, stage - 2);
         }
         if notes.has_grant {
             self.prefetch_grant(order, stage);
@@ -279,22 +288,31 @@ impl Loader<'_> {
 
     /// With what its limits are checked against.
     #[inline(always)]
-    fn prefetch_grant(self, &Placing { account, sender, market, .. }: &Placing, stage: usize) {
-        let (grants, positions) = (&self.access.grants().table, self.accounts.positions());
+    fn prefetch_grant(self, order @ &Placing { account, sender, .. }: &Placing, stage: usize) {
+        let grants = &self.access.grants().table;
         match stage {
             1 => self.prefetch_grant_of(sender, account, 1),
-            2 if guess(grants, grants.hash((account, sender))) != NONE => {
-                _ = look_up(positions, (account, market))
-            }
+            2 if guess(grants, grants.hash((account, sender))) != NONE => self.prefetch_lots(order, 0),
             2 => {}
             _ => {
-                let grant = grants.guess(grants.hash((account, sender))).and_then(|slot| grants.get(slot));
+                let grant = grants.get(grants.glance(grants.hash((account, sender))));
                 if let Some(limits) = grant.and_then(|it| it.terms.as_ref()?.limits.as_deref()) {
                     prefetch_all(limits);
-                    guess(positions, positions.hash((account, market)));
-                    self.books.stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_all());
+                    self.prefetch_lots(order, 1);
                 }
             }
+        }
+    }
+
+    /// What [`Books::lots_held_and_open`] reads, in steps 0 and 1.
+    #[inline(always)]
+    fn prefetch_lots(self, &Placing { account, market, .. }: &Placing, step: usize) {
+        let positions = self.accounts.positions();
+        if step == 0 {
+            look_up(positions, (account, market));
+        } else {
+            positions.prefetch_row(positions.glance(positions.hash((account, market))));
+            self.books.stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_all());
         }
     }
 

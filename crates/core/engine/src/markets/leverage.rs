@@ -109,7 +109,7 @@ impl Markets {
         self.change(market, |market| market.tiers = tiers.into());
         self.terms[usize::from(market.0)] = OrderTerms::of(&self[market]);
         self.version += 1;
-        self.bounded_since = self.version;
+        (self.bounded_since, self.tiered_since) = (self.version, self.version);
     }
 
     /// The most that [`Market::initial_at`] can be while the market stays within its bounds.

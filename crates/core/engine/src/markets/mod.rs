@@ -44,6 +44,8 @@ pub struct Markets {
     terms: Vec<OrderTerms>,
     /// The version at which a market last left its bounds, and got new ones.
     bounded_since: u64,
+    /// The version at which a market last got new tiers.
+    tiered_since: u64,
     frozen: usize,
     /// As the last seal's prices left them.
     stale: Vec<MarketId>,
@@ -91,7 +93,18 @@ impl Markets {
         let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
         let (stale, incidents) = Default::default();
-        Self { table, oracles, lags, version: 1, terms, bounded_since: 1, frozen, stale, incidents }
+        Self {
+            table,
+            oracles,
+            lags,
+            version: 1,
+            terms,
+            bounded_since: 1,
+            tiered_since: 1,
+            frozen,
+            stale,
+            incidents,
+        }
     }
 
     pub fn incidents(&self) -> &Incidents {
@@ -121,6 +134,11 @@ impl Markets {
     #[inline]
     pub fn bounded_since(&self) -> u64 {
         self.bounded_since
+    }
+
+    #[inline]
+    pub fn tiered_since(&self) -> u64 {
+        self.tiered_since
     }
 
     #[inline(always)]

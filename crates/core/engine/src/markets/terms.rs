@@ -26,6 +26,11 @@ pub struct OrderTerms {
 const _: () = assert!(size_of::<OrderTerms>() == 64);
 
 impl OrderTerms {
+    #[inline(always)]
+    pub fn has_tiers(&self) -> bool {
+        self.plain_lots < MAX_POSITION_LOTS as i64
+    }
+
     pub fn of(market: &Market) -> Self {
         let last = market.prices.marked_at.saturating_add(ORACLE_STALE_MS);
         Self {

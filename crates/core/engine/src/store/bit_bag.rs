@@ -76,17 +76,11 @@ impl<T: Copy> BitBag<T> {
         })
     }
 
-    /// Of what `term` makes of each item. It has no branch on which cells are used, so `term` also sees items that have left.
+    /// Its items, and some that have left. It is empty if the bag is.
     #[inline(always)]
-    pub fn sum(&self, term: impl Fn(T) -> i64) -> i64 {
-        let mut sum = 0i64;
-        for (cells, mut word) in self.cells.chunks(64).zip(self.used) {
-            for &item in cells {
-                sum = sum.wrapping_add(term(item) & -((word & 1) as i64));
-                word >>= 1;
-            }
-        }
-        sum
+    pub fn with_stale(&self) -> &[T] {
+        let last = self.used.iter().rposition(|&word| word != 0);
+        &self.cells[..last.map_or(0, |at| 64 * at + self.used[at].ilog2() as usize + 1)]
     }
 
     #[inline(always)]
@@ -122,7 +116,8 @@ mod tests {
             let mut held = Vec::from_iter(bag.iter());
             held.sort_unstable();
             assert!(list.iter().map(|it| it.0).eq(held) && bag.len() as usize == list.len());
-            assert_eq!(bag.sum(|it| it), list.iter().map(|it| it.0).sum());
+            assert!(list.iter().all(|it| bag.with_stale().contains(&it.0)));
+            assert_eq!(bag.with_stale().is_empty(), list.is_empty());
         }
     }
 }

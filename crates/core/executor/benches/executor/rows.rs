@@ -18,6 +18,8 @@ pub enum Change {
     LimitedGrants,
     /// Every account has chosen its leverage in each of its markets.
     ChosenLeverage,
+    /// Every market has tiers of leverage. Its open interest soon passes the first, and no position does.
+    Tiers,
     /// A mass quote has five slots on each side, and each maker keeps to one market for each account.
     ShortLadders,
     /// The ledger of shares is awake throughout, though there is capacity for all.
@@ -32,7 +34,7 @@ use Change::*;
 const MASS_QUOTES: Change = Text("replace = 10, take = 1 }", "replace = 10, take = 1, mass_quote = 0.6 }");
 
 /// A row's name, its workload, its seconds, and its changes.
-pub const ROWS: [(&str, &str, u64, &[Change]); 20] = [
+pub const ROWS: [(&str, &str, u64, &[Change]); 21] = [
     ("sustained", "sustained", 14, &[]),
     ("good-till-cancelled", "sustained", 14, &[Text("quote = 45,", "quote = 35, limit = 10,")]),
     // 98% of the traffic.
@@ -46,6 +48,7 @@ pub const ROWS: [(&str, &str, u64, &[Change]); 20] = [
     ("limited-grants", "sustained", 14, &[LimitedGrants]),
     ("chosen-leverage", "sustained", 14, &[ChosenLeverage]),
     ("mass-quotes", "sustained", 14, &[MASS_QUOTES, ShortLadders]),
+    ("tiers", "sustained", 14, &[Tiers]),
     ("peak-hour", "peak-hour", 20, &[]),
     // 550,000 holders send a third more than is admitted, so that most of those who send are in debt.
     ("debtors", "peak-hour", 20, &[Text("rate = 640000", "rate = 40000"), Capacity(150_000)]),

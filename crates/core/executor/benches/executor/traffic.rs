@@ -9,7 +9,7 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::OrderRef;
 use tidewater_types::dag::Anchor;
 use tidewater_types::later::Delimited;
-use tidewater_types::margin::LeverageChoice;
+use tidewater_types::margin::{LeverageChoice, MarketTiers, Tier};
 use tidewater_types::orders::{Ladder, LimitedGrant, Limits, MAX_CANCELS, MAX_SLOTS, Placement, Predecessor};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
@@ -45,6 +45,7 @@ const BLOCKS_PER_WAKING: u64 = 20;
 const MOST_WAKING_ENTRIES: usize = 4_000;
 /// They make a grant 2 KB long.
 const GRANT_MARKETS: usize = 1_000;
+const TIER_LOTS: u64 = 20_000;
 const AMPLE_LIMITS: Limits = Limits {
     max_order_value: Some(Money(1 << 40)),
     max_position_value: Some(Money(1 << 50)),
@@ -150,6 +151,10 @@ impl Traffic {
                 taker_fee_ppm: 300,
                 price: OPENING_PRICE,
             }));
+        }
+        for market in (0..self.marks.len() as u16).filter(|_| self.changes.contains(&Change::Tiers)) {
+            let tiers = vec![Tier { above: TIER_LOTS, max_leverage: 10 }];
+            self.operate(MarketTiers { market: MarketId(market), tiers }.into());
         }
         let capacity = population.workload.venue.capacity;
         capacity.inspect(|&per_second| self.operate(Operation::SetCapacity { per_second }));

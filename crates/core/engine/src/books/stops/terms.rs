@@ -34,11 +34,14 @@ impl Trading<'_> {
 
     /// One that `follows_entry` is judged only once that has filled, so the mark may be anywhere.
     pub fn check_stop(
-        &self,
+        &mut self,
         stop: &Waiting,
         authority: Authority,
         follows_entry: bool,
     ) -> Result<(), Rejection> {
+        if authority.is_limited {
+            self.net(stop.order.account);
+        }
         let (order, market) = (&stop.order, &self.markets[stop.order.market]);
         self.controls.check_open()?;
         market.check_trading(self.now)?;
