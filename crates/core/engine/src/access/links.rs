@@ -89,8 +89,9 @@ impl Links {
 }
 
 impl Access {
+    #[inline(always)]
     pub fn is_link(&self, sender: SenderId) -> bool {
-        self.senders.first_key(sender).is_some_and(|key| key.is_link())
+        self.senders.is_link(sender)
     }
 
     /// The order is about to be queued.

@@ -41,12 +41,16 @@ pub struct Senders {
     minted: usize,
     /// Which are. Any other is its own holder, and its row need not be read for that.
     minted_keys: Bits,
+    /// Every labelled order asks whether its sender is one.
+    links: Bits,
 }
 
 impl Senders {
     pub fn restore(Self { table, clients, .. }: Self) -> Self {
-        let (mut switches, mut minted_keys) = (Timers::default(), Bits::default());
-        for Sender { identity, dead_man, .. } in table.iter() {
+        let (mut switches, mut minted_keys, mut links) =
+            (Timers::default(), Bits::default(), Bits::default());
+        for Sender { public_key, identity, dead_man, .. } in table.iter() {
+            public_key.is_link().then(|| links.insert(identity.sender.0));
             dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, (identity.sender, 0)));
             if identity.holder.0 != identity.sender.0 {
                 minted_keys.insert(identity.sender.0);
@@ -57,7 +61,7 @@ impl Senders {
                 .for_each(|at| switches.insert(table[sender.0].identity.holder, at, (sender, client)));
         }
         let minted = table.iter().map(|sender| sender.minted as usize).sum();
-        Self { table, clients: ClientSwitches::restore(clients.table), switches, minted, minted_keys }
+        Self { table, clients: ClientSwitches::restore(clients.table), switches, minted, minted_keys, links }
     }
 
     pub fn len(&self) -> usize {
@@ -90,6 +94,11 @@ impl Senders {
         if self.minted_keys.contains(sender.0) {
             self.table.prefetch_row(sender.0);
         }
+    }
+
+    #[inline(always)]
+    pub fn is_link(&self, sender: SenderId) -> bool {
+        self.links.contains(sender.0)
     }
 
     pub fn is_holder(&self, holder: HolderId) -> bool {
@@ -126,6 +135,7 @@ impl Senders {
         let identity = Identity { sender: SenderId(self.table.len() as u32), holder };
         let dead_man_key = Key::default();
         self.table.insert(Sender { public_key, identity, minted: 0, dead_man: None, dead_man_key });
+        public_key.is_link().then(|| self.links.insert(identity.sender.0));
         Ok(identity.sender)
     }
 }

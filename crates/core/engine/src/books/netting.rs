@@ -26,7 +26,7 @@ use crate::limits::sized;
 use crate::markets::Markets;
 use crate::pipeline::pipeline;
 use crate::scope::Scope;
-use crate::store::{NONE, Slot};
+use crate::store::Slot;
 
 /// Their copies stay in the cache.
 const NETTED_TOGETHER: usize = sized(512, 3);
@@ -92,9 +92,9 @@ impl Trading<'_> {
     fn net_orders(&mut self, slots: &[Slot]) {
         for slots in slots.chunks(NETTED_TOGETHER) {
             let orders = Vec::from_iter(self.books.orders.load_each(slots).map(|(_, &order)| order));
-            pipeline(self, &orders, |trading, at, order, _| {
+            pipeline(self, &orders, |trading, at, order, stake| {
                 trading.books.stakes.remove(order);
-                let mut location = trading.join_stake(order, slots[at], NONE);
+                let mut location = trading.join_stake(order, slots[at], stake.slot);
                 location.enqueue(order.place());
                 *trading.books.orders.derived_mut(slots[at]) = location;
             });

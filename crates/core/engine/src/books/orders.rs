@@ -51,12 +51,12 @@ impl Trading<'_> {
         location
     }
 
-    /// Only an order that `has_headroom` may stay [unnetted](super::netting). The caller must hold no slot of an empty stake or
-    /// a blank position.
+    /// An order may go [unnetted](super::netting) only if it is not reduce-only, and its side of its position reaches no tier.
+    /// The caller must hold no slot of an empty stake or a blank position.
     #[inline(always)]
-    pub(super) fn rest(&mut self, mut order: Resting, guesses: Guesses, has_headroom: bool) -> Slot {
+    pub(super) fn rest(&mut self, mut order: Resting, guesses: Guesses, may_go_unnetted: bool) -> Slot {
         let slot = self.books.orders.next_slot();
-        let unnetted = if has_headroom { self.join_basket(&order, slot) } else { None };
+        let unnetted = if may_go_unnetted { self.join_basket(&order, slot) } else { None };
         order.location = unnetted.unwrap_or_else(|| {
             self.drop_idle_rows();
             self.aside().join_stake(&{ order }, slot, guesses.stake)

@@ -329,40 +329,56 @@ impl Loader<'_> {
     }
 }
 
-/// An order that a snapshot puts back, or that is being netted.
-impl Prefetch<Trading<'_>> for Resting {
+/// An order that a snapshot puts back.
+pub struct Restored(pub Resting);
+
+impl Prefetch<Trading<'_>> for Restored {
     type Notes = Notes;
 
     #[inline(always)]
     fn prefetch(
         &self,
-        trading: &Trading,
+        Trading { markets, accounts, access, books, .. }: &Trading,
         stage: usize,
-        Notes { named: position, stake, level, .. }: &mut Notes,
+        notes: &mut Notes,
     ) {
+        let (loader, &Resting { account, sender, market, side, price, .. }) =
+            (Loader { markets, accounts, access, books }, &self.0);
+        if stage == 0 {
+            *notes = Notes { hash: books.orders.hash(self.0.id()), ..Notes::default() };
+        }
+        let (level, hash) = (level_id(market, side, price), notes.hash);
+        let order =
+            Placing { account, sender, market, level, hash, may_rest: true, may_take: false, ahead: 0 };
+        loader.prefetch_order(&order, stage, notes);
+        if stage > 0 && notes.is_netted {
+            // Nothing about it is checked.
+            (notes.is_stale, notes.has_grant, notes.has_tiers) = (false, false, false);
+            loader.prefetch_unusual(&order, stage, notes);
+        }
+    }
+}
+
+/// An order that is being netted.
+impl Prefetch<Trading<'_>> for Resting {
+    type Notes = Sighting;
+
+    #[inline(always)]
+    fn prefetch(&self, Trading { accounts, books, .. }: &Trading, stage: usize, stake: &mut Sighting) {
+        let Books { stakes, .. } = books;
         match stage {
             0 => {
-                position.hash = look_up(trading.accounts.positions(), (self.account, self.market));
-                stake.hash = look_up(&trading.books.stakes.slab, (self.account, self.sender, self.market));
-                level.hash =
-                    look_up(&trading.books.levels.slab, level_id(self.market, self.side, self.price));
-                trading.books.stakes.prefetch_counts(self.account, self.sender);
-                trading.accounts.prefetch_margin(self.account);
+                stake.hash = look_up(&stakes.slab, self.stake_id());
+                stakes.prefetch_counts(self.account, self.sender);
+                stakes.prefetch_opening(accounts, self.stake_id(), 0);
+                accounts.prefetch_margin(self.account);
             }
             1 => {
-                guess(trading.accounts.positions(), position.hash);
-                (stake.slot, level.slot) = (
-                    guess(&trading.books.stakes.slab, stake.hash),
-                    guess(&trading.books.levels.slab, level.hash),
-                );
+                stake.slot = guess(&stakes.slab, stake.hash);
+                stakes.prefetch_opening(accounts, self.stake_id(), 1);
             }
-            2 => _ = trading.books.stakes.slab.get(stake.slot).inspect(|it| it.prefetch_insertion()),
-            _ => {
-                trading.books.orders.prefetch_insertion(self.id());
-                if let Some(level) = trading.books.levels.slab.get(level.slot) {
-                    trading.books.levels.queues.prefetch_end(level.orders);
-                }
-            }
+            2 => _ = stakes.slab.get(stake.slot).inspect(|it| it.prefetch_insertion()),
+            _ => {}
         }
     }
 }

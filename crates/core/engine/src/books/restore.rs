@@ -8,7 +8,7 @@ use tidewater_types::block::OrderRef;
 
 use super::labels::Labels;
 use super::order::Resting;
-use super::prefetch::Guesses;
+use super::prefetch::{Guesses, Restored};
 use super::{Books, Trading};
 use crate::limits::sized;
 use crate::pipeline::pipeline;
@@ -72,9 +72,14 @@ impl Trading<'_> {
         for group in in_turn.chunk_by(|one, next| one.0 == next.0) {
             let (sweep, mut stakes) = (group[0].0, Vec::new());
             for run in group.chunks(RESTORED_AT_ONCE) {
-                let orders: Vec<Resting> = run.iter().map(|&(.., &order)| order).collect();
-                pipeline(self, &orders, |trading, _, &order, notes| {
-                    let slot = trading.rest(order, Guesses::of(notes), false);
+                let orders = Vec::from_iter(run.iter().map(|&(.., &order)| Restored(order)));
+                pipeline(self, &orders, |trading, _, &Restored(order), notes| {
+                    let has_tiers = trading.markets.terms(order.market).has_tiers();
+                    let slot = trading.rest(
+                        order,
+                        Guesses::of(notes),
+                        sweep == ALIVE && !order.reduce_only && !has_tiers,
+                    );
                     let stake = trading.books.orders[slot].stake();
                     if sweep != ALIVE && trading.books.stakes.slab[stake].netted() == 1 {
                         stakes.push(stake);

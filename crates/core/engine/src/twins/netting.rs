@@ -173,3 +173,33 @@ fn an_unnetted_order_does_not_fill_once_its_account_cannot_afford_it() {
     assert_eq!(fills(&records), []);
     assert!(records.iter().any(|it| matches!(it, Record::Removed { cause: Removal::Margin, .. })));
 }
+
+/// The basket's bound still counts the ask that was cancelled, which would take the stop beyond its grant's limit.
+#[test]
+fn a_stop_that_fires_is_checked_against_exactly_the_orders_that_rest() {
+    let mut venue = Venue::new();
+    let [(owner, account), (maker, other)] = [(); 2].map(|()| venue.open(100_000 * DOLLAR));
+    let agent = venue.onboard();
+    let limits = Limits { max_position_value: Some(Money(2_000 * DOLLAR)), ..Limits::default() };
+    let grant = LimitedGrant { account, agent, markets: Vec::new(), expires: None, limits };
+    venue.send(owner, Action::GrantWithin(grant.into()));
+    venue.seal();
+    venue.send(maker, Action::Place(post_only(other, Side::Sell, 10, 10_000)));
+    venue.send(maker, Action::Place(post_only(other, Side::Buy, 10, 9_900)));
+    venue.send(agent, Action::Place(order(account, Side::Buy, 10, 10_000)));
+    venue.seal();
+    let exit = Order {
+        time_in_force: TimeInForce::Market,
+        reduce_only: true,
+        ..order(account, Side::Sell, 10, 500)
+    };
+    venue.send(agent, Stop::new(exit, Trigger::stop(Price(9_990))).into());
+    let ask = venue.send(agent, Action::Place(post_only(account, Side::Sell, 25, 10_100)));
+    venue.send(agent, Action::Place(post_only(account, Side::Buy, 1, 9_500)));
+    venue.send(agent, Action::Cancel { order: ask });
+    venue.send(SenderId::ORACLE, Action::Prices(vec![(MarketId(0), Price(9_980))]));
+    assert_eq!(
+        Vec::from_iter(fills(&venue.seal()).iter().map(|it| (it.price, it.size))),
+        [(Price(9_900), Size(10))]
+    );
+}

@@ -20,6 +20,8 @@ pub enum Change {
     ChosenLeverage,
     /// Every market has tiers of leverage. Its open interest soon passes the first, and no position does.
     Tiers,
+    /// A cancel-all names the busiest market.
+    SweepsOneMarket,
     /// A mass quote has five slots on each side, and each maker keeps to one market for each account.
     ShortLadders,
     /// The ledger of shares is awake throughout, though there is capacity for all.
@@ -34,7 +36,7 @@ use Change::*;
 const MASS_QUOTES: Change = Text("replace = 10, take = 1 }", "replace = 10, take = 1, mass_quote = 0.6 }");
 
 /// A row's name, its workload, its seconds, and its changes.
-pub const ROWS: [(&str, &str, u64, &[Change]); 21] = [
+pub const ROWS: [(&str, &str, u64, &[Change]); 23] = [
     ("sustained", "sustained", 14, &[]),
     ("good-till-cancelled", "sustained", 14, &[Text("quote = 45,", "quote = 35, limit = 10,")]),
     // 98% of the traffic.
@@ -60,9 +62,17 @@ pub const ROWS: [(&str, &str, u64, &[Change]); 21] = [
     ("crash", "crash", 20, &[]),
     ("costly", "costly", 20, &[]),
     ("crash-stops", "crash-stops", 8, &[]),
+    // Every maker sends a cancel-all at once, for a million orders in all, and then for those in one market.
+    ("swept-quotes", "big-burst", 6, &[SWEPT_QUOTES]),
+    ("swept-market", "big-burst", 6, &[SWEPT_QUOTES, SweepsOneMarket]),
     // One holder places 100,000 stops, and removes them with one message.
     ("swept-stops", "crash-stops", 6, SWEPT_STOPS),
 ];
+
+const SWEPT_QUOTES: Change = Text(
+    "messages = 1000000\nover_ms = 200\nmix = { cancel = 1 }",
+    "messages = 400\nover_ms = 1\nmix = { cancel_all = 1 }",
+);
 
 const SWEPT_STOPS: &[Change] = &[
     Text(

@@ -318,8 +318,9 @@ impl Traffic {
                 Action::CancelMany { orders: (0..MAX_CANCELS).map(name).collect() }
             }
             (Kind::CancelAll, _) => {
-                live.clear();
-                Action::CancelAll { account: None, market: None, agent: None }
+                let market = self.changes.contains(&Change::SweepsOneMarket).then_some(MarketId(0));
+                live.retain(|(_, order)| market.is_some_and(|it| it != order.market));
+                Action::CancelAll { account: None, market, agent: None }
             }
             (Kind::Grant, _) => {
                 let markets =
