@@ -31,6 +31,9 @@ port was also one of Python's. One was a wrong scenario. Two scenarios written t
 [The rest](bugs/clients/found-by-the-shared-scenarios.md) were small. Where the SDKs must differ on the wire, each keeps tests of its own: the Rust client compares
 a fingerprint where the others send one more copy, and only the JSON clients can be told that a symbol is unknown.
 
+The TypeScript SDK also meets faults drawn at random, against a model that runs each key once. 150 seeds found nothing. Of three mistakes that I planted in it, the
+tests missed one: forgetting that a copy at the second gateway may run. That is now a scenario.
+
 ## Speed
 
 The first run, with the method of [the manual's table](../docs/performance.md#interfaces), while other programs used 8.6 cores:
@@ -57,7 +60,7 @@ version had five runs of 300,000, in turn, on a machine with a load of 70 to 85.
 | A queue and not a set of the copies that await review | 16.5 | 16.0 to 17.5 |
 | No promise for a message of `executeAll` that need not wait | 15.1 | 12.8 to 15.3 |
 
-The first change had 14% of a profile, and gained 15% in three earlier runs, but nothing in these. The queue gains about 1 µs for a second way of removing a copy,
+The first change had 14% of a profile, and gained about a fifth in three earlier runs, but nothing in these. The queue gains about 1 µs for a second way of removing a copy,
 and is left out ([the patch](queue-of-unanswered.patch)). Without it, five more runs gave 15.3 (13.8 to 15.4) against the port's 19.6 (16.6 to 22.0).
 
 Writing and parsing the JSON alone takes 2.7 µs. Of the rest the largest part is the garbage collector: 4,096 messages in flight outlive its young generation.
