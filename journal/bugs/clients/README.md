@@ -2,6 +2,7 @@
 
 | what went wrong | entry |
 |---|---|
+| A time that was `NaN` disarmed the switch, and in TypeScript one malformed action lost the fates of a whole batch | [nan-disarmed-the-switch](nan-disarmed-the-switch.md) |
 | A chain's cancel could succeed while an order of the chain rested, if an earlier cancel of it had failed | [failed-cancel-let-the-chain-go](failed-cancel-let-the-chain-go.md) |
 | A cancel with over 200 names got another key's rejection, and Python's throttles held back the wrong class | [found-by-the-shared-scenarios](found-by-the-shared-scenarios.md) |
 | One client was told that a chain's cancel had succeeded, and another that it was rejected | [chains-cancel-had-two-fates](chains-cancel-had-two-fates.md) |

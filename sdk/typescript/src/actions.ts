@@ -3,6 +3,7 @@
 import type { Action, ActionAmend, ActionPlace, ActionReplace, Class, Key, OrderName } from "./api.js";
 import { canonical } from "./clock.js";
 import { isZero } from "./decimal.js";
+import { toJson } from "./json.js";
 
 export type Placement = ActionPlace | ActionReplace | ActionAmend;
 
@@ -104,4 +105,4 @@ export function removed(sender: number, action: Action): Key[] | "all" {
 }
 
 /** As it would be sent, so that no later change to `action` counts. */
-export const snapshot = <A extends Action>(action: A): A => JSON.parse(JSON.stringify(action)) as A;
+export const snapshot = <A extends Action>(action: A): A => JSON.parse(toJson(action)) as A;

@@ -14,6 +14,7 @@ import type {
   ReplyLoginFailed,
   ReplyPong,
 } from "./api.js";
+import { toJson } from "./json.js";
 import { isKnownUpdate, isKnownVerdict } from "./later.js";
 import { type Signer, signLogin, utf8 } from "./signer.js";
 import type { Socket } from "./socket.js";
@@ -33,7 +34,7 @@ export class Encoded {
   readonly bytes: number;
 
   constructor(request: object) {
-    const text = JSON.stringify(request);
+    const text = toJson(request);
     this.#members = text.slice(1);
     this.bytes = (/[^ -~]/.test(text) ? utf8(text).length : text.length) + ENVELOPE_BYTES;
   }

@@ -4,7 +4,7 @@ import { ChainCancel } from "./chain-cancel.js";
 import { type Chains, endHolds } from "./chains.js";
 import { canonical } from "./clock.js";
 import { Armed, Switch } from "./disconnect.js";
-import { FateUnknown, Refused, Unreachable } from "./errors.js";
+import { describe, FateUnknown, Refused, Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
 import { effectOf, type Pending, Progress, type Settled } from "./pending.js";
 import { Reader } from "./reader.js";
@@ -73,13 +73,19 @@ export class Sender extends Reader {
     const [fates, ended] = [[] as (Settled | undefined)[], new Signal()];
     let unsettled = 0;
     for (const action of actions) {
-      const started = this.#start(action, {});
       const place = fates.push(undefined) - 1;
-      unsettled += 1;
-      (started instanceof Promise ? await started : started).whenSettled((fate) => {
-        fates[place] = fate;
-        if (--unsettled === 0) ended.notify();
-      });
+      try {
+        const started = this.#start(action, {});
+        const pending = started instanceof Promise ? await started : started;
+        unsettled += 1;
+        pending.whenSettled((fate) => {
+          fates[place] = fate;
+          if (--unsettled === 0) ended.notify();
+        });
+      } catch (error) {
+        // Throwing would lose the fates of those that have been sent.
+        fates[place] = new Refused(this.link.clock.freshKey(), { code: "invalid", message: describe(error) });
+      }
     }
     if (unsettled > 0) await ended.wait();
     return fates as Settled[];
@@ -195,9 +201,13 @@ export class Sender extends Reader {
       endHolds(earlier, effect !== undefined && effect.type !== "rejected");
       pending.settle(fate);
     };
-    const cancel = async () =>
-      new ChainCancel(this.#origin, action, pending, used !== undefined, earlier).settle();
-    cancel().then(end, () => end(new FateUnknown(pending.key)));
+    try {
+      const cancel = new ChainCancel(this.#origin, action, pending, used !== undefined, earlier);
+      cancel.settle().then(end, () => end(new FateUnknown(pending.key)));
+    } catch (error) {
+      endHolds(earlier, false);
+      throw error;
+    }
     return pending;
   }
 

@@ -98,7 +98,7 @@ class Tracker:
         self._link, self._reader, self._shared, self._pauses = link, reader, shared, pauses
         self._class = traffic_class(action)
         # Encoded once, so that no later change to `action` can make a retry differ.
-        encoded = msgspec.Raw(wire.encode(action))
+        encoded = msgspec.Raw(wire.encode_action(action))
         self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
         self._window = window
         self._priced = tuple(action.prices) if isinstance(action, Prices) else ()

@@ -1,5 +1,6 @@
 """The messages that a gateway sends over WebSocket."""
 
+import math
 from decimal import Decimal
 from typing import TypeAlias
 
@@ -8,7 +9,7 @@ import msgspec
 from . import market, outcomes, past, streams, views
 from ._later import known_part
 from ._tagged import Plain, Tagged
-from .actions import FeeRates, PerClass
+from .actions import Action, FeeRates, PerClass
 
 PROTOCOL_VERSION = 1
 PUBLIC = 2**32 - 2
@@ -173,3 +174,20 @@ def _as_text(value: object) -> str:
 
 
 encode = msgspec.json.Encoder(enc_hook=_as_text).encode
+
+
+def encode_action(action: Action) -> bytes:
+    """NaN and infinity would become `null`, which the venue takes for "disarm", "all accounts" or "never"."""
+    if b"null" in (text := encode(action)):
+        _refuse_non_finite(action)
+    return text
+
+
+def _refuse_non_finite(struct: msgspec.Struct) -> None:
+    for name, value in zip(struct.__struct_fields__, msgspec.structs.astuple(struct), strict=True):
+        if value is None:
+            continue
+        if isinstance(value, float) and not math.isfinite(value):
+            raise ValueError(f"`{name}` is {value}, which cannot be sent")
+        if isinstance(value, msgspec.Struct):
+            _refuse_non_finite(value)

@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 from uuid import UUID
 
 import msgspec
@@ -434,3 +435,13 @@ async def test_a_ladder_does_not_wait_behind_a_throttled_order(venue: Venue) -> 
     judging = asyncio.create_task(peer.judge(RAN))
     assert await sender.execute(quote) == DONE
     await judging
+
+
+async def test_a_number_that_json_would_turn_into_null_is_refused(tmp_path: Path) -> None:
+    nan: Any = float("nan")
+    order = tw.Order(1, "A", "buy", Decimal(1), Decimal(1), deadline_ms=nan)
+    async with two_gateways(tmp_path) as venue:
+        sender, _ = await venue.login_alone()
+        for action in (tw.DeadMan(nan), tw.CancelAll(account=nan), tw.Place(order)):
+            with pytest.raises(ValueError, match=r"`(at_ms|account|deadline_ms)` is nan"):
+                await sender.submit(action)

@@ -396,3 +396,43 @@ test("many messages get their fates in their own order, past a full window", asy
   expect(await soon(fates)).toMatchObject([{ height: 104 }, { name: "Expired" }, { height: 103 }]);
   expect(await sender.executeAll([])).toEqual([]);
 });
+
+test("a number that JSON would turn into null is refused, since null disarms, widens or never expires", async () => {
+  const venue = new Venue();
+  const [sender] = await venue.login(1, { window: 1 });
+  const link = await sender.submit({ type: "replace", old: OLD, order: BID });
+  await venue.take();
+  const calls = {
+    at_ms: () => sender.submit({ type: "dead_man", at_ms: NaN }),
+    account: () => sender.submit({ type: "cancel_all", account: new Date(NaN) as never }),
+    // This one has to wait for room.
+    expires_ms: () => sender.submit({ type: "grant", account: 1, agent: 6, expires_ms: Infinity }),
+    sender: () => sender.submit({ type: "cancel_many", orders: [{ sender: NaN, key: link.key }] }),
+    height: () => sender.header(NaN),
+    from: () => sender.subscribe(TRADES, { from: NaN }),
+  };
+  for (const [field, call] of Object.entries(calls)) {
+    await expect(soon<unknown>(call())).rejects.toThrow(
+      new RegExp(`^\`${field}\` is (NaN|Infinity|Invalid Date)`),
+    );
+  }
+  await sender.submit({ type: "dead_man", at_ms: null });
+  expect((await venue.take()).request).toMatchObject({ action: { at_ms: null } });
+});
+
+test("a malformed message among many is refused, and the others keep their fates", async () => {
+  const venue = new Venue();
+  const [sender] = await venue.login();
+  const fates = sender.executeAll([
+    CANCEL,
+    { type: "place" } as never,
+    { type: "dead_man", at_ms: NaN },
+    CANCEL,
+  ]);
+  const ended = Promise.allSettled([fates]);
+  await venue.take(RAN);
+  await venue.take(RAN);
+  await soon(ended);
+  const refused = { name: "Refused", problem: { code: "invalid" } };
+  expect(await fates).toMatchObject([RAN.outcome, refused, refused, RAN.outcome]);
+});
