@@ -27,7 +27,8 @@ from typing import Any, NoReturn
 SOURCES = Path(__file__).resolve().parent / "lossy"
 CLONE_NEWNET = 0x40000000
 MTU = 1500
-QUEUES = 6
+TCP_QUEUES = 6
+UDP_QUEUES = 8
 MOST_NODES = 250
 # Only the nodes' own emulation of the network inflicts these.
 EMULATED_FAULTS = {"isolate", "partition", "lag", "limp", "slow_disk"}
@@ -113,9 +114,13 @@ def enter_namespace(conditions: Conditions) -> None:
             route = f"local {network} dev lo table local proto kernel scope host src 127.0.0.1"
             run(f"ip route change {route} congctl lock {conditions.tcp}")
     # On the way in: a sender is told of a drop on the way out, and sends again at once.
-    queue = f"-j NFQUEUE --queue-balance 0:{QUEUES - 1}"
-    for links in ("-p tcp -s 127.1.0.0/16", "-p tcp -d 127.1.0.0/16", "-p udp -m mark ! --mark 0"):
-        run(f"iptables -t raw -A PREROUTING {links} {queue}")
+    rule = "iptables -t raw -A PREROUTING"
+    for end in ("-s", "-d"):
+        run(f"{rule} -p tcp {end} 127.1.0.0/16 -j NFQUEUE --queue-balance 0:{TCP_QUEUES - 1}")
+    # The balance goes by addresses, which are the same for all datagrams. One queue could not carry a burst of them.
+    for queue in range(UDP_QUEUES):
+        senders = f"-m mark ! --mark 0 -m mark --mark {queue}/{UDP_QUEUES - 1}"
+        run(f"{rule} -p udp {senders} -j NFQUEUE --queue-num {TCP_QUEUES + queue}")
 
 
 def nodes_of(cluster: dict[str, Any]) -> list[Node]:
@@ -208,7 +213,7 @@ def play(command: list[str], folder: Path, conditions: Conditions) -> int:
             time.sleep(0.005)
         nodes, lines = write_settings(folder, conditions), []
         with subprocess.Popen(
-            [folder / "wire", str(QUEUES)], env=variables, stdin=pipe, stdout=pipe, text=True
+            [folder / "wire", str(TCP_QUEUES + UDP_QUEUES)], env=variables, stdin=pipe, stdout=pipe, text=True
         ) as wire:
             assert wire.stdin and wire.stdout
             if wire.stdout.readline() != "ready\n":

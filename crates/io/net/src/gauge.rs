@@ -3,8 +3,8 @@
 use tidewater_types::Micros;
 use tidewater_types::send_queue::SendQueue;
 
-use crate::TlsStream;
 use crate::socket::tcp_info;
+use crate::{TcpCounts, TlsStream};
 
 /// A queue of less than this part of a window has room whatever has been acknowledged.
 const SHORT_PART: u64 = 4;
@@ -13,7 +13,9 @@ const SHORT_READ_EVERY_US: Micros = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Gauge {
-    queue: SendQueue,
+    /// As of the last reading.
+    pub queue: SendQueue,
+    pub counts: TcpCounts,
     /// Since the last reading.
     written_bytes: u64,
 }
@@ -37,6 +39,12 @@ impl Gauge {
             self.queue.measure(now_us, bytes, info.tcpi_bytes_acked, in_packets(info.tcpi_snd_cwnd));
             self.queue.delay_us = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into();
             self.written_bytes = 0;
+            self.counts = TcpCounts {
+                sent_packets: info.tcpi_data_segs_out,
+                lost_packets: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
+                overtaking_packets: info.tcpi_rcv_ooopack,
+                queue_us: self.queue.delay_us,
+            };
         }
         let mut queue = self.queue;
         queue.bytes += self.written_bytes;

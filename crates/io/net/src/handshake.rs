@@ -124,6 +124,10 @@ impl Handshakes {
         })
     }
 
+    pub(crate) fn listening_address(&self) -> Option<SocketAddr> {
+        self.listener.as_ref()?.local_addr().ok()
+    }
+
     fn hello(&self, now_us: Micros) -> Hello {
         let from = self.admission.credentials(now_us);
         Hello {

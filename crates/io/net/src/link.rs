@@ -3,17 +3,20 @@
 use std::io;
 
 use borsh::BorshDeserialize;
+use mio::Registry;
 use tidewater_types::client::split_frame;
 use tidewater_types::peer::Message;
 use tidewater_types::send_queue::SendQueue;
 use tidewater_types::{Micros, NodeId};
 
 use crate::admission::{Credentials, Incumbent};
+use crate::copier::Copier;
+use crate::copies::{Copies, Datagram, Name, Route};
 use crate::delay_line::DelayLine;
 use crate::emulation::Path;
 use crate::gauge::Gauge;
-use crate::socket::SILENCE_LIMIT;
-use crate::{Event, Readiness, TlsStream};
+use crate::socket::{self, SILENCE_LIMIT};
+use crate::{Event, LONG_ROUND_TRIP_US, Readiness, TlsStream, Versions};
 
 pub(crate) const URGENT: usize = 0;
 pub(crate) const BULK: usize = 1;
@@ -25,6 +28,9 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A busy worker's turns take 4 ms. With one read in each, a gateway's link to it would carry under a million messages
 /// a second.
 const READS_PER_TURN: usize = 4;
+/// Half of BBR's own period. A connection that is busy then is tried again.
+const RESTART_BBR_US: Micros = 5_000_000;
+const RESTART_BBR_AGAIN_US: Micros = 20_000;
 
 struct Channel {
     stream: TlsStream,
@@ -35,6 +41,7 @@ struct Channel {
     /// Of the messages that have been queued since there was no backlog.
     largest_bytes: usize,
     gauge: Gauge,
+    restart_bbr_us: Micros,
 }
 
 pub(crate) struct Link {
@@ -48,6 +55,9 @@ pub(crate) struct Link {
     /// When the link goes down, and why.
     end: Option<(Micros, io::Error)>,
     channels: [Channel; 2],
+    copies: Option<Box<Copies>>,
+    /// Under any other congestion control a lossy link is a slow one, and gets no copies.
+    tolerates_loss: bool,
 }
 
 impl Link {
@@ -59,12 +69,14 @@ impl Link {
         now_us: Micros,
     ) -> Self {
         let is_slowed_by_loss = streams.iter().any(TlsStream::is_slowed_by_loss);
+        let tolerates_loss = streams.iter().all(|stream| socket::tolerates_loss(stream.socket()));
         let channels = streams.map(|stream| Channel {
             stream,
             delay_line: credentials.emulates.then(DelayLine::default),
             flush_us: 0,
             largest_bytes: 0,
             gauge: Gauge::default(),
+            restart_bbr_us: if tolerates_loss { now_us + RESTART_BBR_US } else { Micros::MAX },
         });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
         Self {
@@ -76,6 +88,51 @@ impl Link {
             deaf_since_us: 0,
             end: None,
             channels,
+            copies: None,
+            tolerates_loss,
+        }
+    }
+
+    /// Opens the windows of a long link, and prepares for datagrams if the peer knows them. The end that dialled decides
+    /// whether the link is long enough for those. Returns the name that they bear.
+    pub(crate) fn prepare_for_distance(
+        &mut self,
+        copier: &mut Copier,
+        registry: &Registry,
+        now_us: Micros,
+    ) -> Option<Name> {
+        let urgent = &self.channels[URGENT].stream;
+        let is_long = copier.forced().is_some()
+            || socket::tcp_info(urgent)
+                .is_ok_and(|info| Micros::from(info.tcpi_min_rtt) >= LONG_ROUND_TRIP_US);
+        if is_long {
+            self.channels.iter().for_each(|channel| _ = socket::open_window(channel.stream.socket()));
+        }
+        if !Versions::has_datagrams(self.holder.credentials.version) || self.dialled && !is_long {
+            return None;
+        }
+        let route = if self.dialled { Some(Route::dialling(urgent.peer_address()?)) } else { None };
+        route.inspect(|&route| copier.sockets.prepare(route, registry));
+        Some(self.copies.insert(Box::new(Copies::new(urgent, route, now_us).ok()?)).name())
+    }
+
+    pub(crate) fn name(&self) -> Option<Name> {
+        self.copies.as_deref().map(Copies::name)
+    }
+
+    pub(crate) fn has_datagrams(&self, now_us: Micros) -> bool {
+        self.copies.as_ref().is_some_and(|copies| copies.is_proven(now_us))
+    }
+
+    pub(crate) fn are_datagrams_blocked(&self) -> bool {
+        self.copies.as_ref().is_some_and(|copies| copies.is_blocked(self.holder.heard_us))
+    }
+
+    pub(crate) fn take_datagram(&mut self, datagram: &Datagram, from: Route, now_us: Micros) {
+        let Some(copies) = self.copies.as_mut().filter(|_| !self.path.deaf) else { return };
+        match datagram.kind.channel() {
+            Some(channel) => copies.hold(channel, &self.channels[channel].stream, datagram),
+            None => copies.hear_probe(datagram, from, now_us),
         }
     }
 
@@ -126,13 +183,39 @@ impl Link {
         Ok(outbound.len() - message_at)
     }
 
-    pub(crate) fn flush(&mut self, channel: usize, now_us: Micros) {
-        let Channel { stream, flush_us, .. } = &mut self.channels[channel];
-        if *flush_us <= now_us
-            && let Err(error) = stream.flush_chunk()
-        {
+    pub(crate) fn flush(&mut self, channel: usize, copier: &mut Copier, now_us: Micros) {
+        let Channel { stream, flush_us, .. } = &self.channels[channel];
+        if *flush_us > now_us || !stream.can_flush() {
+            return;
+        }
+        let count = self.count_copies(channel, copier, now_us);
+        let stream = &mut self.channels[channel].stream;
+        let flushed = match &mut self.copies {
+            Some(copies) => copies.flush(channel, stream, count, &mut copier.sockets),
+            None => stream.flush_chunk(),
+        };
+        if let Err(error) = flushed {
             self.break_off(error, now_us);
         }
+    }
+
+    fn count_copies(&self, channel: usize, copier: &mut Copier, now_us: Micros) -> u8 {
+        let Channel { stream, gauge, .. } = &self.channels[channel];
+        if !self.has_datagrams(now_us) {
+            return 0;
+        }
+        let counts = self.channels.each_ref().map(|channel| channel.gauge.counts);
+        let count = copier.redundancy.copies(now_us, self.peer, counts, gauge.queue, stream.backlog_bytes());
+        copier.forced().unwrap_or(if self.tolerates_loss { count } else { 0 })
+    }
+
+    /// Does what is due now and then.
+    pub(crate) fn tend(&mut self, copier: &mut Copier, now_us: Micros) {
+        for channel in self.channels.iter_mut().filter(|channel| channel.restart_bbr_us <= now_us) {
+            let is_busy = socket::restart_bbr(channel.stream.socket()).is_ok_and(|is_done| !is_done);
+            channel.restart_bbr_us = now_us + if is_busy { RESTART_BBR_AGAIN_US } else { RESTART_BBR_US };
+        }
+        self.copies.iter_mut().for_each(|copies| copies.probe(&mut copier.sockets, now_us));
     }
 
     pub(crate) fn send_queues(&mut self, now_us: Micros) -> [SendQueue; 2] {
@@ -140,11 +223,25 @@ impl Link {
     }
 
     /// Reads a little, and delivers what is due.
-    pub(crate) fn receive(&mut self, channel: usize, now_us: Micros, events: &mut Vec<Event>) {
+    pub(crate) fn receive(
+        &mut self,
+        channel: usize,
+        copier: &mut Copier,
+        now_us: Micros,
+        events: &mut Vec<Event>,
+    ) {
         if self.path.deaf {
             return;
         }
-        if let Err(error) = self.channels[channel].receive(self.peer, now_us, events) {
+        let connection = &mut self.channels[channel];
+        let mut received = connection.receive(self.peer, now_us, events);
+        if let Some(copies) = self.copies.as_mut().filter(|_| received.is_ok() && connection.has_room()) {
+            received = copies.fill(channel, &mut connection.stream).and_then(|bytes| {
+                copier.early_bytes += bytes;
+                connection.deliver(self.peer, events)
+            });
+        }
+        if let Err(error) = received {
             self.break_off(error, now_us);
         }
     }
@@ -182,6 +279,7 @@ impl Link {
         self.channels
             .iter()
             .map(|channel| write_us(channel).min(read_us(channel)))
+            .chain(self.copies.as_deref().map(Copies::deadline_us))
             .fold(self.end_us(), Micros::min)
     }
 }
@@ -210,11 +308,15 @@ impl Channel {
 
     fn read(&mut self, peer: NodeId, events: &mut Vec<Event>) -> io::Result<()> {
         let open = if self.has_room() { self.stream.receive() } else { Ok(()) };
-        // A bad frame is never consumed, so nothing after it is ever delivered.
+        self.deliver(peer, events).and(open)
+    }
+
+    /// A bad frame is never consumed, so nothing after it is ever delivered.
+    fn deliver(&mut self, peer: NodeId, events: &mut Vec<Event>) -> io::Result<()> {
         loop {
             let mut bytes = self.stream.received();
             let Some(frame) = split_frame(&mut bytes, MAX_FRAME_BYTES).map_err(io::Error::other)? else {
-                return open;
+                return Ok(());
             };
             match &mut self.delay_line {
                 Some(line) => line.push(frame)?,

@@ -13,6 +13,7 @@ use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId, codec};
 
 use crate::admission::Credentials;
+use crate::copier::Copier;
 use crate::dialler::Dialler;
 use crate::emulation::{Distant, Emulation};
 use crate::handshake::{Finished, Handshakes};
@@ -43,8 +44,9 @@ pub struct Net {
     poller: Poller,
     dialler: Dialler,
     handshakes: Handshakes,
-    links: Slab<Link>,
+    pub(crate) links: Slab<Link>,
     slots: HashMap<NodeId, usize>,
+    pub(crate) copier: Copier,
     sibling: Option<Sibling>,
     emulation: Emulation,
     distant: Distant,
@@ -64,9 +66,14 @@ impl Net {
     /// Reads the node's certificate and starts to listen.
     pub fn open(cluster: &ClusterFile, me: NodeId) -> io::Result<Self> {
         let poller = Poller::new()?;
+        let (handshakes, mut copier) = (Handshakes::new(cluster, me, poller.registry())?, Copier::default());
+        if let Some(address) = handshakes.listening_address() {
+            copier.sockets.listen(address, poller.registry());
+        }
         Ok(Self {
             dialler: Dialler::new(cluster, poller.waker())?,
-            handshakes: Handshakes::new(cluster, me, poller.registry())?,
+            handshakes,
+            copier,
             poller,
             links: Slab::new(),
             slots: HashMap::default(),
@@ -143,6 +150,16 @@ impl Net {
     /// Links to other machines for which the kernel had no congestion control that tolerates loss.
     pub fn links_without_bbr(&self) -> usize {
         self.links.iter().filter(|(_, link)| link.is_slowed_by_loss).count()
+    }
+
+    /// Distant peers that this node has dialled and hears, and that no datagram reaches or leaves.
+    pub fn peers_without_datagrams(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().filter(|(_, link)| link.are_datagrams_blocked()).map(|(_, link)| link.peer)
+    }
+
+    /// The bytes that it has sent in datagrams, and those that datagrams brought it before TCP did.
+    pub fn datagram_bytes(&self) -> (u64, u64) {
+        (self.copier.sockets.sent_bytes, self.copier.early_bytes)
     }
 
     /// Call it after each [`Self::wait`].
@@ -222,13 +239,19 @@ impl Net {
         self.sibling.iter_mut().for_each(Sibling::flush);
         for channel in [URGENT, BULK] {
             for (_, link) in &mut self.links {
-                link.flush(channel, now_us);
+                link.flush(channel, &mut self.copier, now_us);
             }
         }
         let queues = &mut out.queues_mut().0;
         queues.retain(|peer, _| self.slots.contains_key(peer));
-        for (_, link) in self.links.iter_mut().filter(|(_, link)| link.peer.replica().is_some()) {
-            queues.insert(link.peer, link.send_queues(now_us));
+        for (_, link) in &mut self.links {
+            link.tend(&mut self.copier, now_us);
+            if link.peer.replica().is_some() {
+                queues.insert(link.peer, link.send_queues(now_us));
+            } else if link.has_datagrams(now_us) {
+                // Its copies go by the same readings.
+                link.send_queues(now_us);
+            }
         }
     }
 
@@ -255,6 +278,7 @@ impl Net {
                 Owner::Role => return true,
                 Owner::Alarm => {}
                 Owner::Listener => self.handshakes.notice_caller(),
+                Owner::Datagrams(place) => self.copier.sockets.notice(place),
                 Owner::Handshake(slot) => self.handshakes.notice(slot, readiness),
                 Owner::Link { slot, channel } => {
                     if let Some(link) = self.links.get_mut(slot) {
@@ -276,9 +300,14 @@ impl Net {
         if let Some(sibling) = &self.sibling {
             sibling.receive(&mut self.events, &mut self.handshakes.admission.news);
         }
+        self.copier.sockets.receive(|datagram, from| {
+            if let Some(&slot) = self.copier.slots.get(&datagram.name) {
+                self.links[slot].take_datagram(&datagram, from, now_us);
+            }
+        });
         for channel in [URGENT, BULK] {
             for (_, link) in &mut self.links {
-                link.receive(channel, now_us, &mut self.events);
+                link.receive(channel, &mut self.copier, now_us, &mut self.events);
             }
         }
         let ended = self.links.iter_mut().filter_map(|(_, link)| Some((link.peer, link.take_end(now_us)?)));
@@ -289,7 +318,7 @@ impl Net {
     }
 
     fn deadline_us(&self) -> Micros {
-        if !self.events.is_empty() {
+        if !self.events.is_empty() || self.copier.sockets.is_readable() {
             return 0;
         }
         let own_us =
@@ -372,6 +401,8 @@ impl Net {
         // A peer dials again only when its end of the old link is gone.
         self.close(peer, &io::Error::other("a new link replaces it"), now_us);
         self.slots.insert(peer, slot);
+        let name = self.links[slot].prepare_for_distance(&mut self.copier, self.poller.registry(), now_us);
+        self.copier.slots.extend(name.map(|name| (name, slot)));
         self.dialler.link_up(peer, now_us);
         self.events.push(Event::Link { peer, up: true });
         tracing::info!(%peer, "link up");
@@ -389,7 +420,10 @@ impl Net {
 
     fn close(&mut self, peer: NodeId, reason: &io::Error, now_us: Micros) {
         let Some(slot) = self.slots.remove(&peer) else { return };
-        self.links.remove(slot);
+        if let Some(name) = self.links.remove(slot).name() {
+            self.copier.slots.remove(&name);
+        }
+        self.copier.redundancy.forget(&peer);
         // An emulated handshake is instant, so the redial waits out the three round trips of a real one.
         self.dialler.link_down(peer, now_us + 6 * self.emulation.path(peer).delay_us);
         self.events.push(Event::Link { peer, up: false });

@@ -44,6 +44,7 @@ pub(crate) enum Owner {
     /// The timer and the waker, whose only job is to end the sleep.
     Alarm,
     Listener,
+    Datagrams(usize),
     Handshake(usize),
     Link {
         slot: usize,
@@ -59,6 +60,7 @@ impl Owner {
             Self::Role => 0,
             Self::Alarm => Self::BASE,
             Self::Listener => Self::BASE + 4,
+            Self::Datagrams(place) => Self::BASE + 4 * place + 8,
             Self::Handshake(slot) => Self::BASE + 4 * slot + 1,
             Self::Link { slot, channel } => Self::BASE + 4 * slot + 2 + channel,
         })
@@ -69,6 +71,7 @@ impl Owner {
             None => Self::Role,
             Some(0) => Self::Alarm,
             Some(4) => Self::Listener,
+            Some(code) if code % 4 == 0 => Self::Datagrams(code / 4 - 2),
             Some(code) if code % 4 == 1 => Self::Handshake(code / 4),
             Some(code) => Self::Link { slot: code / 4, channel: code % 2 },
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tidewater_types::Micros;
 use tidewater_types::send_queue::RETRANSMISSION_US;
 
 /// How long a peer may leave data or probes unacknowledged before its link is dropped.
@@ -21,7 +22,9 @@ const LONGEST_RETRANSMISSION_MS: libc::c_int = 1_000;
 /// By default, a lost packet with none behind it is sent again after a round trip and 200 ms, and no seal waits that long.
 /// Linux allows no less than two ticks, which may be 10 ms each.
 const LEAST_RETRANSMISSION_US: libc::c_int = RETRANSMISSION_US as libc::c_int;
-const LONGEST_ACK_DELAY_US: libc::c_int = 20_000;
+pub(crate) const LONGEST_ACK_DELAY_US: Micros = 20_000;
+/// A round trip of the largest burst, on one link.
+const OPEN_WINDOW_BYTES: libc::c_int = 2 << 20;
 
 /// Listens with room for a storm of reconnections. A restarted node gets its port back at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -50,9 +53,9 @@ pub(crate) fn detect_silence(socket: &TcpStream) -> io::Result<()> {
     let (socket, second) = (SockRef::from(socket), Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(2 * second).with_interval(second))?;
     // An older kernel refuses, and its links are only slower to come back.
-    _ = set_option(&socket, TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_MS);
-    _ = set_option(&socket, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_US);
-    _ = set_option(&socket, TCP_DELACK_MAX_US, LONGEST_ACK_DELAY_US);
+    _ = set_option(&socket, (libc::IPPROTO_TCP, TCP_RTO_MAX_MS), LONGEST_RETRANSMISSION_MS);
+    _ = set_option(&socket, (libc::IPPROTO_TCP, TCP_RTO_MIN_US), LEAST_RETRANSMISSION_US);
+    _ = set_option(&socket, (libc::IPPROTO_TCP, TCP_DELACK_MAX_US), LONGEST_ACK_DELAY_US as libc::c_int);
     socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))
 }
 
@@ -65,18 +68,43 @@ pub(crate) fn tolerate_loss(socket: &TcpStream) {
     }
 }
 
+/// Every ten seconds, BBR cuts a connection to four packets a round trip for 200 ms, to empty its queue and measure the path.
+/// Starting it afresh puts that off, and keeps the window. That is done only where there is no queue to empty, and no loss
+/// under repair, after which it would forget the window. Returns whether it was done.
+pub(crate) fn restart_bbr(socket: &TcpStream) -> io::Result<bool> {
+    let info = tcp_info(socket)?;
+    if info.tcpi_notsent_bytes > 0 || info.tcpi_ca_state != 0 {
+        return Ok(false);
+    }
+    let socket = SockRef::from(socket);
+    let name = socket.tcp_congestion()?;
+    // Choosing the present one does nothing. Every kernel allows Reno.
+    socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(&name)).map(|()| true)
+}
+
+/// Linux sizes a receiver's window by what its program has lately read. A burst then waits for it to grow, which it hardly
+/// does while lost packets keep the program from reading. A high low-water mark enlarges it for good. Unlike `SO_RCVBUF`, that
+/// is not limited by `rmem_max`, and lets it grow further.
+pub(crate) fn open_window(socket: &TcpStream) -> io::Result<()> {
+    let set = |bytes| set_option(&SockRef::from(socket), (libc::SOL_SOCKET, libc::SO_RCVLOWAT), bytes);
+    set(OPEN_WINDOW_BYTES).and_then(|()| set(1))
+}
+
 /// Later versions of BBR have longer names.
 pub(crate) fn tolerates_loss(socket: &impl AsFd) -> bool {
     SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
 }
 
 #[allow(unsafe_code)]
-fn set_option(socket: &Socket, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
+fn set_option(
+    socket: &Socket,
+    (level, option): (libc::c_int, libc::c_int),
+    value: libc::c_int,
+) -> io::Result<()> {
     let length = size_of::<libc::c_int>() as libc::socklen_t;
     // SAFETY: the kernel reads `length` bytes of `value`, and only during the call.
-    let result = unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), length)
-    };
+    let result =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), length) };
     Ok(nix::errno::Errno::result(result).map(drop)?)
 }
 
@@ -133,6 +161,36 @@ mod tests {
         tolerate_loss(&near);
         let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control").unwrap();
         assert!(tolerates_loss(&near) || !allowed.split_whitespace().any(|name| name == "bbr"));
+    }
+
+    #[test]
+    fn bbr_is_restarted_with_its_window_and_only_while_nothing_waits() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        tolerate_loss(&near);
+        let (_far, name) = (listener.accept().unwrap(), SockRef::from(&near).tcp_congestion().unwrap());
+        let window = tcp_info(&near).tcpi_snd_cwnd;
+        assert!(restart_bbr(&near).unwrap());
+        assert_eq!(
+            (SockRef::from(&near).tcp_congestion().unwrap(), tcp_info(&near).tcpi_snd_cwnd),
+            (name, window)
+        );
+        while near.write(&[0; 1 << 16]).is_ok() {}
+        assert!(!restart_bbr(&near).unwrap());
+    }
+
+    #[test]
+    fn an_opened_window_is_large_and_still_reports_one_byte() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        open_window(&near).unwrap();
+        assert!(SockRef::from(&near).recv_buffer_size().unwrap() >= OPEN_WINDOW_BYTES as usize);
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        poll.registry().register(&mut near, mio::Token(0), mio::Interest::READABLE).unwrap();
+        let (mut far, _) = listener.accept().unwrap();
+        far.write_all(b"x").unwrap();
+        poll.poll(&mut events, Some(Duration::from_secs(20))).unwrap();
+        assert!(!events.is_empty());
     }
 
     #[test]

@@ -28,6 +28,10 @@ pub struct TlsStream {
     writable: bool,
     closing: bool,
     handshake_bytes: usize,
+    /// Totals of ciphertext. More has been decrypted than read while [copies](crate::copies) are ahead of the socket.
+    read_bytes: u64,
+    decrypted_bytes: u64,
+    written_bytes: u64,
     socket: TcpStream,
     tls: Box<Connection>,
 }
@@ -58,6 +62,9 @@ impl TlsStream {
             writable: true,
             closing: false,
             handshake_bytes: 0,
+            read_bytes: 0,
+            decrypted_bytes: 0,
+            written_bytes: 0,
             socket,
             tls: Box::new(tls),
         })
@@ -115,6 +122,23 @@ impl TlsStream {
         is_remote && !crate::socket::tolerates_loss(&self.socket)
     }
 
+    pub(crate) fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// A secret that only the two ends can derive, as in RFC 5705.
+    pub(crate) fn export_secret<const N: usize>(&self, label: &[u8], context: &[u8]) -> io::Result<[u8; N]> {
+        self.tls.export_keying_material([0; N], label, Some(context)).map_err(io::Error::other)
+    }
+
+    pub(crate) fn decrypted_bytes(&self) -> u64 {
+        self.decrypted_bytes
+    }
+
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
     pub fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
         self.tls.peer_certificates()?.first()
     }
@@ -137,7 +161,9 @@ impl TlsStream {
                 Ok(length) => {
                     // A short read has drained the socket. Only an end that came with the data is left.
                     self.readable = length == limit_bytes || self.closing;
-                    self.decrypt(&buffer[..length])
+                    let known = (self.decrypted_bytes - self.read_bytes).min(length as u64) as usize;
+                    self.read_bytes += length as u64;
+                    self.decrypt(&buffer[known..length])
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.readable = false;
@@ -148,7 +174,9 @@ impl TlsStream {
         result.inspect_err(|_| self.readable = false)
     }
 
-    fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+    /// Takes the ciphertext that follows [`Self::decrypted_bytes`], wherever it came from. The socket's own is then passed over.
+    pub(crate) fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+        self.decrypted_bytes += ciphertext.len() as u64;
         while !ciphertext.is_empty() {
             let length = self.tls.read_tls(&mut ciphertext)?;
             if self.tls.is_handshaking() {
@@ -210,6 +238,11 @@ impl TlsStream {
 
     /// Makes at most one write.
     pub fn flush_chunk(&mut self) -> io::Result<()> {
+        self.flush_chunk_into(None)
+    }
+
+    /// Also appends to `copy` the ciphertext that the socket took.
+    pub(crate) fn flush_chunk_into(&mut self, copy: Option<&mut Vec<u8>>) -> io::Result<()> {
         if !self.can_flush() {
             return Ok(());
         }
@@ -218,8 +251,11 @@ impl TlsStream {
             let length = self.tls.writer().write(&pending[..pending.len().min(CHUNK_BYTES)])?;
             self.outbound.consume(length);
         }
-        match self.tls.write_tls(&mut Sending(&self.socket)) {
-            Ok(_) => Ok(()),
+        match self.tls.write_tls(&mut Sending { socket: &self.socket, copy }) {
+            Ok(length) => {
+                self.written_bytes += length as u64;
+                Ok(())
+            }
             Err(error) => {
                 self.writable = false;
                 if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) }
@@ -229,15 +265,28 @@ impl TlsStream {
 }
 
 /// Most writes are of one record. `send` takes that without the file system's checks, which `writev` goes through.
-struct Sending<'a>(&'a TcpStream);
+struct Sending<'a> {
+    socket: &'a TcpStream,
+    copy: Option<&'a mut Vec<u8>>,
+}
 
 impl Write for Sending<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+        self.write_vectored(&[IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, records: &[IoSlice]) -> io::Result<usize> {
-        if let [record] = records { self.write(record) } else { self.0.write_vectored(records) }
+        let length = if let [record] = records {
+            self.socket.write(record)
+        } else {
+            self.socket.write_vectored(records)
+        }?;
+        if let Some(copy) = &mut self.copy {
+            let end = copy.len() + length;
+            records.iter().for_each(|record| copy.extend_from_slice(record));
+            copy.truncate(end);
+        }
+        Ok(length)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -213,13 +213,19 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     warnings.extend(crate::certificates::warnings(now));
     let mut without_bbr = now.metrics("links_without_bbr", &[]).filter(|(_, it)| it.value > 0.0);
     warnings.extend(without_bbr.next().map(|(node, _)| {
-        let others = match without_bbr.count() {
-            0 => String::new(),
-            count => format!(" and {count} more"),
-        };
+        let others = and_more(without_bbr.count());
         format!(
             "Lost packets would slow the links of {node}{others}, which cannot use BBR. Run `modprobe tcp_bbr` on their \
              hosts, and restart them."
+        )
+    }));
+    let blocked: BTreeSet<_> =
+        now.metrics("datagrams_blocked", &[]).filter_map(|(_, it)| label(it, "peer")).collect();
+    warnings.extend(blocked.first().map(|node| {
+        format!(
+            "Lost packets would delay links to {node}{}, which other regions cannot reach over UDP. Open the links' \
+             ports for UDP as well as TCP.",
+            and_more(blocked.len() - 1)
         )
     }));
     let slow: BTreeSet<_> =
@@ -300,6 +306,10 @@ impl ReplicaView {
             rss_bytes,
         }
     }
+}
+
+fn and_more(count: usize) -> String {
+    if count == 0 { String::new() } else { format!(" and {count} more") }
 }
 
 #[cfg(test)]

@@ -173,3 +173,17 @@ fn links_that_cannot_use_bbr_are_warned_of() {
         assert_eq!(warnings.contains("worker-2-0 and 1 more, which cannot use BBR"), expected);
     }
 }
+
+#[test]
+fn nodes_that_no_datagram_reaches_are_warned_of() {
+    let (cluster, mut now) = venue();
+    assert!(!Overview::new(&cluster, &now, &now).warnings.concat().contains("UDP"));
+    for (node, peer) in [(worker(0), "worker-5-0"), (worker(1), "worker-5-0"), (worker(1), "worker-6-0")] {
+        now.reports.get_mut(&node).unwrap().status.add("datagrams_blocked", &[("peer", peer)], 1.0);
+    }
+    let warnings = Overview::new(&cluster, &now, &now).warnings.concat();
+    assert!(
+        warnings.contains("worker-5-0 and 1 more, which other regions cannot reach over UDP"),
+        "{warnings}"
+    );
+}

@@ -292,6 +292,12 @@ impl Driver {
         }
         status.add("links_without_bbr", &[], self.net.links_without_bbr() as f64);
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
+        let (sent_bytes, early_bytes) = self.net.datagram_bytes();
+        status.add("datagram_sent_bytes_total", &[], sent_bytes as f64);
+        status.add("datagram_early_bytes_total", &[], early_bytes as f64);
+        for peer in self.net.peers_without_datagrams() {
+            status.add("datagrams_blocked", &[("peer", &peer.to_string())], 1.0);
+        }
         status.add("authority_violations_total", &[], self.guard.violations as f64);
         status.add("loop_turns_total", &[], self.turns.count.load(Relaxed) as f64);
         status.add("loop_long_turns_total", &[], self.turns.long.load(Relaxed) as f64);

@@ -5,6 +5,7 @@
 //! through a node's capped `port`. Its messages are then weighed by their encoding, and go packet by packet.
 
 mod connection;
+mod copies;
 mod packets;
 mod port;
 #[cfg(test)]
@@ -13,6 +14,7 @@ mod tests;
 use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
+use tidewater_net::Redundancy;
 use tidewater_types::peer::Message;
 use tidewater_types::send_queue::SendQueue;
 use tidewater_types::{Micros, ReplicaId};
@@ -104,8 +106,14 @@ pub struct Network {
     pub lost_packets: u64,
     /// Some message has gone packet by packet.
     pub may_have_queues: bool,
-    /// All that nodes have given their links to other sites.
+    /// All that nodes have given their links to other sites, with the copies in datagrams.
     pub written_between_sites_bytes: u64,
+    /// What went in datagrams, and the messages that came first that way.
+    pub copied_bytes: u64,
+    pub messages_by_copies: u64,
+    /// The nodes that no datagram reaches or leaves.
+    firewalled: Vec<bool>,
+    redundancy: Vec<Redundancy<Index>>,
     sites: Vec<ReplicaId>,
     paths: Vec<Path>,
     /// Each node's way out and way in.
@@ -126,6 +134,10 @@ impl Network {
             lost_packets: 0,
             may_have_queues: false,
             written_between_sites_bytes: 0,
+            copied_bytes: 0,
+            messages_by_copies: 0,
+            firewalled: vec![false; sites.len()],
+            redundancy: vec![Redundancy::default(); sites.len()],
             paths: sites.iter().flat_map(|&from| sites.iter().map(move |&to| (from, to))).map(path).collect(),
             ports: vec![Default::default(); sites.len()],
             sites,
@@ -205,6 +217,7 @@ impl Network {
 
     /// One end takes a link up, or lets go of the one that it had, which it returns.
     pub fn set_session(&mut self, from: Index, to: Index, session: Option<Session>) -> Option<Session> {
+        self.redundancy[from].forget(&to);
         let path = self.path(from, to);
         match session {
             Some(session) => path.connections = [session; 2].map(Connection::new),
@@ -242,7 +255,11 @@ impl Network {
         let jitter_us = jitter_us(self.jitter_us, random);
         let arrival_us = self.path(from, to).travel(sent_us, channel, jitter_us);
         let acked_us = self.path(to, from).soonest_us(arrival_us);
-        self.connection(flow).skip(acked_us);
+        let written = self.connection(flow).skip(arrival_us, acked_us);
+        if self.may_have_queues {
+            // A perfect path counts in its sender's decision, and may get copies too. They bring nothing sooner.
+            self.choose_copies(now_us, flow, written);
+        }
         Sent::Whole(arrival_us, message)
     }
 

@@ -478,6 +478,8 @@ impl<'a> Story<'a> {
         coverage.add("isolated positions closed", witness.isolated_closed);
         let last_block = witness.newest;
         coverage.add("packets lost", network.lost_packets);
+        coverage.add("bytes copied", network.copied_bytes);
+        coverage.add("messages that a copy brought first", network.messages_by_copies);
         coverage.add("stops fired", witness.stops_fired);
         coverage.add("payments approved", witness.approvals.count);
         coverage.add("dead-man switches fired", witness.switch.times_fired);

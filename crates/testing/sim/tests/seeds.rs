@@ -35,6 +35,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "limps",
         "lossy links",
         "one-way cuts",
+        "messages that a copy brought first",
         "outages of the store",
         "payments approved",
         "power cuts",

@@ -49,6 +49,9 @@ committed_height             The newest committed block
 committed_index              The index of the newest committed anchor
 consensus_message_bytes_max  The size of the largest vertex sent
 consensus_message_bytes_p50  The median size of the vertices sent
+datagram_early_bytes         Bytes that a datagram brought from another node before TCP did
+datagram_sent_bytes          Bytes sent to other nodes over UDP: copies for links that lose packets, and probes
+datagrams_blocked            1 for each distant peer that this node has dialled, and that does not answer over UDP
 disk_free_bytes              Free space on the data volume
 disk_low                     1 while free space is under the reserve
 duplicates                   Block entries that repeated a key, and did not run again

@@ -18,6 +18,7 @@ impl Nemesis {
         world.coverage.count("runs with usual loss");
         world.note(format_args!("all links lose {}% of their packets", 100.0 * share));
         world.network.usual_loss = share;
+        world.network.draw_firewalls();
     }
 
     /// One fault of a storm.

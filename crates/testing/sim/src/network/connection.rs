@@ -4,7 +4,9 @@
 //! sends lost packets again. A message arrives once all bytes up to its end have, so one loss holds up all that follow.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
+use tidewater_net::{Repeats, TcpCounts};
 use tidewater_types::Micros;
 use tidewater_types::peer::Message;
 
@@ -73,6 +75,9 @@ pub struct Connection {
     pub session: Session,
     /// The time that its packets have lately spent in queues, smoothed as TCP smooths its round trip.
     pub delay_us: Micros,
+    /// As its sender has them, but for the packets that overtake, which its receiver counts.
+    pub counts: TcpCounts,
+    pub repeats: Repeats,
     carried: Carried,
     largest_bytes: u64,
     /// On a perfect path: where each message ends, and when the sender learns that it has arrived.
@@ -88,6 +93,9 @@ pub struct Connection {
     first_segment: u64,
     /// The first that the receiver lacks.
     awaited_segment: u64,
+    /// How far the receiver has the stream, by either way, and the copies that it holds beyond that.
+    received_bytes: u64,
+    held: Vec<Range<u64>>,
     /// When the receiver got its last message.
     delivered_us: Micros,
     /// Lost, and the sender has yet to notice.
@@ -115,6 +123,16 @@ impl Connection {
         self.carried
     }
 
+    pub fn acked_bytes(&self) -> u64 {
+        self.carried.acked_bytes
+    }
+
+    /// What a write that begins there waits behind, as `tidewater-net` counts it. Bytes on their way fill one window at most.
+    pub fn bytes_ahead_of(&self, start: u64) -> u64 {
+        let sent_bytes = self.sent_bytes.min(start);
+        start - sent_bytes + sent_bytes.saturating_sub(self.carried.acked_bytes).min(self.window_bytes())
+    }
+
     pub fn window_bytes(&self) -> u64 {
         self.window as u64 * SEGMENT_BYTES
     }
@@ -135,10 +153,15 @@ impl Connection {
         !self.segments.is_empty() || !self.messages.is_empty()
     }
 
-    /// The message that was just admitted goes in one piece.
-    pub fn skip(&mut self, acked_us: Micros) {
+    /// The message that was just admitted goes in one piece. Returns its bytes.
+    pub fn skip(&mut self, arrival_us: Micros, acked_us: Micros) -> Range<u64> {
+        let written = self.sent_bytes..self.carried.written_bytes;
+        self.counts.sent_packets += (written.end - written.start).div_ceil(SEGMENT_BYTES) as u32;
+        (self.received_bytes, self.delivered_us) =
+            (self.carried.written_bytes, self.delivered_us.max(arrival_us));
         (self.ready_bytes, self.sent_bytes) = (self.carried.written_bytes, self.carried.written_bytes);
         self.acks.push_back((self.sent_bytes, acked_us));
+        written
     }
 
     /// The message that was just admitted goes in packets. Says whether it is the first to leave at that time.
@@ -157,11 +180,17 @@ impl Connection {
         while self.messages.pop_back_if(|(end, _)| *end > self.sent_bytes).is_some() {}
     }
 
-    /// The next packet, if the window has room.
-    pub fn transmit(&mut self, now_us: Micros) -> Option<Flight> {
+    /// The bytes that the node gives its kernel by then.
+    pub fn write(&mut self, now_us: Micros) -> Range<u64> {
+        let start = self.ready_bytes;
         while let Some((end, _)) = self.early.pop_front_if(|(_, at_us)| *at_us <= now_us) {
             self.ready_bytes = end;
         }
+        start..self.ready_bytes
+    }
+
+    /// The next packet, if the window has room.
+    pub fn transmit(&mut self) -> Option<Flight> {
         if f64::from(self.flying + 1) > self.window {
             return None;
         }
@@ -179,6 +208,8 @@ impl Connection {
                 (self.first_segment + self.segments.len() as u64 - 1, bytes, 0)
             }
         };
+        self.counts.sent_packets += 1;
+        self.counts.lost_packets += u32::from(repeats > 0);
         (self.flying, self.serial) = (self.flying + 1, self.serial + 1);
         Some(Flight { serial: self.serial, segment, bytes, repeats, queued_us: 0, met_a_full_queue: false })
     }
@@ -190,14 +221,27 @@ impl Connection {
     /// Returns the messages that this packet completes, and when the receiver has them.
     pub fn arrive(&mut self, at_us: Micros, flight: Flight) -> (Micros, Vec<Message>) {
         self.segments[(flight.segment - self.first_segment) as usize].has_arrived = true;
-        let mut messages = Vec::new();
+        self.counts.overtaking_packets += u32::from(flight.segment > self.awaited_segment);
+        let mut end = 0;
         while let Some(segment) = self.segments.get((self.awaited_segment - self.first_segment) as usize)
             && segment.has_arrived
         {
             self.awaited_segment += 1;
-            while let Some((_, message)) = self.messages.pop_front_if(|(end, _)| *end <= segment.end) {
-                messages.push(message);
-            }
+            end = segment.end;
+        }
+        // The kernel shows a program nothing that lies beyond a gap.
+        self.receive(at_us, 0..end)
+    }
+
+    /// The same for any part of the stream.
+    pub fn receive(&mut self, at_us: Micros, bytes: Range<u64>) -> (Micros, Vec<Message>) {
+        self.held.push(bytes);
+        while let Some(place) = self.held.iter().position(|it| it.start <= self.received_bytes) {
+            self.received_bytes = self.received_bytes.max(self.held.swap_remove(place).end);
+        }
+        let mut messages = Vec::new();
+        while let Some((_, message)) = self.messages.pop_front_if(|(end, _)| *end <= self.received_bytes) {
+            messages.push(message);
         }
         self.delivered_us = self.delivered_us.max(at_us);
         (self.delivered_us, messages)

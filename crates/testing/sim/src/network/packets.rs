@@ -1,5 +1,7 @@
 //! Moves the packets of connections on lossy or capped paths.
 
+use std::ops::Range;
+
 use rand::Rng;
 use tidewater_types::Micros;
 use tidewater_types::peer::Message;
@@ -28,7 +30,11 @@ pub enum Step {
     Send,
     Reach(Flight),
     Ack(Flight),
-    GiveUp { serial: u64 },
+    GiveUp {
+        serial: u64,
+    },
+    /// A datagram with these bytes of the connection reaches the receiver.
+    Copy(Range<u64>),
 }
 
 pub enum Due {
@@ -46,12 +52,13 @@ impl Network {
         let (near, far) = if matches!(step, Step::Ack(_)) { (to, from) } else { (from, to) };
         let severed_us = &self.path(near, far).severed_us;
         if severed_us.contains(&now_us) {
-            return due.push((severed_us.end, Due::Step(step)));
+            return due.extend((!matches!(step, Step::Copy(_))).then_some((severed_us.end, Due::Step(step))));
         }
         let congestion = self.congestion;
         match step {
             Step::Send => {}
             Step::Reach(flight) => return self.reach(now_us, flow, flight, due),
+            Step::Copy(bytes) => return self.take_copy(now_us, flow, bytes, due),
             Step::Ack(flight) => {
                 let at_us = now_us + self.round_trip_us(from, to) / 4;
                 let doubted = self.connection(flow).acknowledge(flight, congestion);
@@ -59,8 +66,12 @@ impl Network {
             }
             Step::GiveUp { serial } => self.connection(flow).give_up(serial, congestion),
         }
-        while let Some(flight) = self.connection(flow).transmit(now_us) {
+        let written = self.connection(flow).write(now_us);
+        while let Some(flight) = self.connection(flow).transmit() {
             self.launch(now_us, flow, flight, due);
+        }
+        if !written.is_empty() {
+            self.copy(now_us, flow, written, due);
         }
     }
 

@@ -259,20 +259,17 @@ fn clean_links_serve_the_burst() {
 }
 
 #[test]
-#[should_panic(expected = "quiet cancels were slow")]
-fn known_issue_a_loss_of_one_packet_in_a_thousand_is_hardly_felt() {
+fn a_loss_of_one_packet_in_a_thousand_is_hardly_felt() {
     Conditions { loss_percent: 0.1, ..CLEAN }.assert_hardly_felt([1.5, 1.5]);
 }
 
 #[test]
-#[should_panic(expected = "quiet cancels were slow")]
-fn known_issue_a_loss_of_five_percent_between_two_regions_is_hardly_felt() {
+fn a_loss_of_five_percent_between_two_regions_is_hardly_felt() {
     Conditions { loss_between_two_regions_percent: 5.0, ..CLEAN }.assert_hardly_felt([1.5, 1.5]);
 }
 
 #[test]
-#[should_panic(expected = "quiet cancels were slow")]
-fn known_issue_a_loss_of_one_percent_is_hardly_felt() {
+fn a_loss_of_one_percent_is_hardly_felt() {
     Conditions { loss_percent: 1.0, ..CLEAN }.assert_hardly_felt([1.5, 2.5]);
 }
 
@@ -289,6 +286,14 @@ fn a_loss_of_five_percent_is_no_collapse() {
 #[test]
 fn links_of_100_mbit_are_no_collapse() {
     Conditions { link_bytes_per_s: Some(100 * MBIT), ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+fn packets_that_a_full_link_drops_bring_no_copies() {
+    let capped = Conditions { link_bytes_per_s: Some(100 * MBIT), is_served: false, ..CLEAN };
+    let coverage = capped.play().outcome.coverage.0;
+    assert!(coverage["packets lost"] > 0);
+    assert_eq!(coverage.get("bytes copied").copied().unwrap_or(0), 0);
 }
 
 #[test]

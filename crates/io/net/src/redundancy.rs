@@ -1,0 +1,166 @@
+//! Decides how many [copies](crate::copies) a node sends of what it writes to each of its long links.
+//!
+//! Copies hide packets that are lost at random. Where packets are lost because a link is full, they would only add to the
+//! loss. So a link gets none while it has a queue, or loses more than chance explains. `journal/redundant-packets.md` has the
+//! measurements behind each figure.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use tidewater_types::Micros;
+use tidewater_types::send_queue::SendQueue;
+
+use crate::socket::LONGEST_ACK_DELAY_US;
+
+/// On a shorter link, TCP repairs a loss about as soon as a copy would.
+pub const LONG_ROUND_TRIP_US: Micros = 2_000;
+/// A larger write is part of a transfer, which nobody awaits by the millisecond.
+const MOST_COPIED_BYTES: usize = 64 << 10;
+
+/// A connection needs a few round trips to open its window for a burst. It is behind only once so much more waits.
+const OPENING_BYTES: u64 = 128 << 10;
+/// Counts of packets fade over about this time, in steps of the second.
+const FADE_US: f64 = 2_000_000.0;
+const REVIEW_EVERY_US: Micros = 10_000;
+/// What is left of one lost packet after five seconds. Until then all of the node's long links get copies, since they share
+/// most of their way, and each would otherwise have to stall once to find out.
+const REMEMBERED_PACKETS: f64 = 0.08;
+/// So few packets say little, and a link's share of losses counts as many more that arrived.
+const FEW_PACKETS: f64 = 100.0;
+/// Above this share, a packet and its copy are too often both lost, and a second copy follows.
+const HEAVY_LOSS: f64 = 0.02;
+/// Larger writes come in bursts. They get one copy more if TCP will bring them late: because its window is full, or because
+/// it loses this share, and so is nearly always repairing some packet of the burst.
+const BURST_BYTES: usize = 2_400;
+const BURST_LOSS: f64 = 0.004;
+/// A limit on a rate may drop packets and queue none. A link that loses this share is taken to have met one, and so is the
+/// node's own port if every link loses the second.
+const FULL_LINK_LOSS: f64 = 0.1;
+const FULL_PORT_LOSS: f64 = 0.025;
+/// A round trip that is so much longer than the link's shortest shows a queue.
+const QUEUE_US: Micros = 8_000;
+/// By then the losses that the queue caused have come to light.
+const AFTER_QUEUE_US: Micros = 200_000;
+
+/// What TCP knows of one connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TcpCounts {
+    /// Totals, which wrap. The second falls again when a packet proves to have been only late.
+    pub sent_packets: u32,
+    pub lost_packets: u32,
+    /// Those that have come to it beyond a gap, which shows a loss the other way.
+    pub overtaking_packets: u32,
+    /// By how much its round trips have lately exceeded its shortest.
+    pub queue_us: Micros,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    last: [TcpCounts; 2],
+    /// Packets, and those lost while no link had a queue.
+    sent: f64,
+    lost: f64,
+    /// 1 when a packet was lost on its way here. It fades like the counts.
+    lost_inward: f64,
+    queued_until_us: Micros,
+}
+
+impl Link {
+    fn loss(&self) -> f64 {
+        self.lost / (self.sent + FEW_PACKETS)
+    }
+}
+
+/// Spreads a write's copies over time, since packets are often lost together. The first goes at once, and each of the others
+/// with a later write.
+#[derive(Clone, Copy, Default)]
+pub struct Repeats {
+    /// Where the last two writes begin in the stream, the newer first, if they were copied.
+    starts: [Option<u64>; 2],
+}
+
+impl Repeats {
+    /// Where the datagrams begin that go with a write at `start`, if it has any.
+    pub fn first_byte(&mut self, start: u64, copies: u8) -> Option<u64> {
+        let starts = [Some(start), self.starts[0], self.starts[1]];
+        let mut repeated = starts.into_iter().take(copies.into()).flatten();
+        self.starts = [repeated.next(), repeated.next()];
+        repeated.next().or(self.starts[1]).or(self.starts[0])
+    }
+}
+
+/// One node's record of its long links.
+#[derive(Clone)]
+pub struct Redundancy<Peer> {
+    links: BTreeMap<Peer, Link>,
+    reviewed_us: Micros,
+    /// The latest of the links' own. A queue at a port drops the packets of links that send too seldom to measure it.
+    queued_until_us: Micros,
+    /// Some link has lately lost a packet, and the node's port is not the cause.
+    is_wanted: bool,
+}
+
+impl<Peer> Default for Redundancy<Peer> {
+    fn default() -> Self {
+        Self { links: BTreeMap::new(), reviewed_us: 0, queued_until_us: 0, is_wanted: false }
+    }
+}
+
+impl<Peer: Ord> Redundancy<Peer> {
+    /// How many copies a write of `bytes` gets that now joins `queue`. `readings` are of the urgent and the bulk connection.
+    pub fn copies(
+        &mut self,
+        now_us: Micros,
+        peer: Peer,
+        readings: [TcpCounts; 2],
+        queue: SendQueue,
+        bytes: usize,
+    ) -> u8 {
+        if now_us >= self.reviewed_us + REVIEW_EVERY_US {
+            self.review(now_us);
+        }
+        let link = self.links.entry(peer).or_insert(Link { last: readings, ..Link::default() });
+        // An acknowledgement may wait for the next packet. So the bulk connection, which is often idle, says little.
+        let ack_delay_us = ((FADE_US / link.sent) as Micros).min(LONGEST_ACK_DELAY_US);
+        if readings[0].queue_us > QUEUE_US + ack_delay_us {
+            link.queued_until_us = now_us + AFTER_QUEUE_US;
+            self.queued_until_us = link.queued_until_us;
+        }
+        let has_queue = now_us < link.queued_until_us;
+        for (last, reading) in std::mem::replace(&mut link.last, readings).into_iter().zip(readings) {
+            link.sent += f64::from(reading.sent_packets.wrapping_sub(last.sent_packets));
+            if now_us >= self.queued_until_us {
+                let lost = reading.lost_packets.wrapping_sub(last.lost_packets).cast_signed();
+                link.lost = (link.lost + f64::from(lost)).max(0.0);
+                if reading.overtaking_packets != last.overtaking_packets {
+                    link.lost_inward = 1.0;
+                }
+            }
+        }
+        let is_behind = queue.bytes > queue.window_bytes + OPENING_BYTES;
+        let loss = link.loss();
+        if !self.is_wanted || has_queue || is_behind || loss > FULL_LINK_LOSS || bytes > MOST_COPIED_BYTES {
+            return 0;
+        }
+        let is_tcp_late = loss > BURST_LOSS || queue.bytes + bytes as u64 > queue.window_bytes;
+        1 + u8::from(loss > HEAVY_LOSS) + u8::from(bytes > BURST_BYTES && is_tcp_late)
+    }
+
+    pub fn forget(&mut self, peer: &Peer) {
+        self.links.remove(peer);
+    }
+
+    fn review(&mut self, now_us: Micros) {
+        let kept = (-((now_us - std::mem::replace(&mut self.reviewed_us, now_us)) as f64) / FADE_US).exp();
+        for link in self.links.values_mut() {
+            [link.sent, link.lost, link.lost_inward] =
+                [link.sent, link.lost, link.lost_inward].map(|it| kept * it);
+        }
+        let losses = self.links.values().filter(|link| link.sent > FEW_PACKETS).map(Link::loss);
+        let is_port_full = losses.reduce(f64::min).is_some_and(|least| least > FULL_PORT_LOSS);
+        self.is_wanted = !is_port_full
+            && self.links.values().any(|link| link.lost.max(link.lost_inward) > REMEMBERED_PACKETS);
+    }
+}
