@@ -115,6 +115,13 @@ impl Accounts {
         }
     }
 
+    /// No more than the cross pool's free margin, less what is [withheld](Self::withheld). It only reads one cached figure.
+    #[inline(always)]
+    pub fn surely_spare(&self, markets: &Markets, account: AccountId) -> i64 {
+        let may_withhold = self.debtors().include(account) || markets.any_stale();
+        if may_withhold { i64::MIN } else { self.margins[account.0].least_within_bounds(markets) }
+    }
+
     /// What the cross pool may not spend of its free margin: its unpaid funding, and what its stale markets hold back.
     #[inline(always)]
     pub fn withheld(&self, markets: &Markets, account: AccountId) -> i128 {

@@ -68,6 +68,12 @@ impl MarginCache {
         self.standing(markets).map(|standing| standing.free()).or(bounded)
     }
 
+    /// No more than the account's free margin.
+    #[inline(always)]
+    pub fn least_within_bounds(&self, markets: &Markets) -> i64 {
+        if self.version >= markets.bounded_since() { self.least_free } else { i64::MIN }
+    }
+
     /// Follows a payment.
     #[inline]
     pub fn credit(&mut self, markets: &Markets, amount: i128) {

@@ -15,14 +15,21 @@ impl Trading<'_> {
     #[inline(always)]
     pub(super) fn has_headroom(&mut self, sender: SenderId, order: &Order) -> bool {
         let Some(needed) = self.most_margin_needed(sender, order) else { return false };
-        let needed = needed + self.accounts.withheld(self.markets, order.account);
         let gross = self.books.stakes.basket_of(order.account).map_or(Some(0), |it| it.gross(self.markets));
-        let known = |gross| self.accounts.known_free(self.markets, order.account, needed + i128::from(gross));
-        gross.and_then(known).is_some() || self.aside().can_spare_afresh(order.account, needed)
+        let in_all = gross.map_or(i64::MAX, |gross| gross.saturating_add(needed));
+        in_all < self.accounts.surely_spare(self.markets, order.account)
+            || self.aside().can_spare(order.account, needed, gross)
     }
 
     #[inline(never)]
-    fn can_spare_afresh(&mut self, account: AccountId, needed: i128) -> bool {
+    fn can_spare(&mut self, account: AccountId, needed: i64, gross: Option<i64>) -> bool {
+        let needed = i128::from(needed) + self.accounts.withheld(self.markets, account);
+        if gross
+            .and_then(|it| self.accounts.known_free(self.markets, account, needed + i128::from(it)))
+            .is_some()
+        {
+            return true;
+        }
         let basket = self.books.stakes.basket_of_mut(account);
         let Some(gross) = basket.map_or(Some(0), |it| it.recount((self.accounts, self.markets))) else {
             return false;
@@ -34,7 +41,7 @@ impl Trading<'_> {
 
     /// `None` unless the order passes all other checks.
     #[inline(always)]
-    fn most_margin_needed(&self, sender: SenderId, order: &Order) -> Option<i128> {
+    fn most_margin_needed(&self, sender: SenderId, order: &Order) -> Option<i64> {
         let &Order { account, market, side, price, size, reduce_only, time_in_force, .. } = order;
         let (Books { stakes, orders, levels, .. }, terms) = (&*self.books, self.markets.terms(market));
         let open = stakes.orders_on(account);
@@ -62,7 +69,7 @@ impl Trading<'_> {
             TimeInForce::PostOnly => 0,
             _ => self.markets[market].fee(price, size.0.into(), self.taker_fee_ppm(order).max(0)),
         };
-        Some(i128::from(each.checked_mul(size.0.into())?) + fee)
+        each.checked_mul(size.0.into())?.checked_add(fee.try_into().ok()?)
     }
 }
 

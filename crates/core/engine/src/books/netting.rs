@@ -15,10 +15,11 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_types::{AccountId, MarketId, Order};
+use tidewater_types::{AccountId, MarketId, Order, Side};
 
 use super::basket::Unnetted;
 use super::order::{Location, Resting};
+use super::prefetch::Netted;
 use super::stakes::{ALL_MARKETS, StakeId};
 use super::{Books, Trading};
 use crate::accounts::{Accounts, Position};
@@ -26,7 +27,7 @@ use crate::limits::sized;
 use crate::markets::Markets;
 use crate::pipeline::pipeline;
 use crate::scope::Scope;
-use crate::store::Slot;
+use crate::store::{NONE, Slot};
 
 /// Their copies stay in the cache.
 const NETTED_TOGETHER: usize = sized(512, 3);
@@ -41,10 +42,15 @@ impl Trading<'_> {
         let each = self.accounts.most_lot_margin(self.markets, account, market)?;
         let item = Unnetted::new(slot, market, side, remaining)?;
         let mut at = self.books.stakes.basket_slot(account);
-        if self.books.stakes.baskets.get(at).is_none_or(|basket| basket.sender != sender) {
-            at = self.aside().open_basket(order)?;
-        }
-        let basket = &mut self.books.stakes.baskets[at];
+        let own =
+            (at != NONE).then(|| &mut self.books.stakes.baskets[at]).filter(|basket| basket.sender == sender);
+        let basket = match own {
+            Some(basket) => basket,
+            None => {
+                at = self.aside().open_basket(&{ *order })?;
+                &mut self.books.stakes.baskets[at]
+            }
+        };
         let location = Location::unnetted(basket.stake, at, basket.orders.insert(item)?);
         basket.add_gross(each, remaining);
         self.books.stakes.count(order, false);
@@ -63,8 +69,9 @@ impl Trading<'_> {
     #[inline]
     pub fn net(&mut self, account: AccountId) {
         if let Some(basket) = self.books.stakes.basket_of(account).filter(|it| !it.orders.is_empty()) {
-            let slots = Vec::from_iter(basket.orders.iter().map(|it| it.slot));
-            self.aside().net_orders(&slots);
+            let mut orders = Vec::from_iter(basket.orders.iter());
+            orders.sort_unstable_by_key(|it| it.market());
+            self.aside().net_orders(&Vec::from_iter(orders.iter().map(|it| it.slot)));
         }
     }
 
@@ -88,16 +95,33 @@ impl Trading<'_> {
         self.books.stakes.in_scope(scope)
     }
 
+    /// Orders that follow one another and share a stake move together.
     #[inline(never)]
     fn net_orders(&mut self, slots: &[Slot]) {
         for slots in slots.chunks(NETTED_TOGETHER) {
-            let orders = Vec::from_iter(self.books.orders.load_each(slots).map(|(_, &order)| order));
-            pipeline(self, &orders, |trading, at, order, stake| {
-                trading.books.stakes.remove(order);
-                let mut location = trading.join_stake(order, slots[at], stake.slot);
-                location.enqueue(order.place());
-                *trading.books.orders.derived_mut(slots[at]) = location;
+            let orders =
+                Vec::from_iter(self.books.orders.load_each(slots).map(|(slot, &order)| (slot, order)));
+            let groups = Vec::from_iter(
+                orders.chunk_by(|one, next| one.1.stake_id() == next.1.stake_id()).map(Netted),
+            );
+            pipeline(self, &groups, |trading, _, &Netted(orders), stake| {
+                trading.net_group(orders, stake.slot)
             });
+        }
+    }
+
+    fn net_group(&mut self, orders: &[(Slot, Resting)], guess: Slot) {
+        let (opened, mut lots) = (self.open_stake(orders[0].1.stake_id(), guess), [0; 2]);
+        for &(slot, ref order) in orders {
+            self.books.stakes.remove(order);
+            let location = self.books.orders.derived_mut(slot);
+            *location = opened;
+            location.cell = self.books.stakes.add(opened.stake, order, slot);
+            location.enqueue(order.place());
+            lots[order.side as usize] += i64::from(order.remaining.0);
+        }
+        for side in [Side::Buy, Side::Sell] {
+            self.expose(&Resting { side, location: opened, ..orders[0].1 }, lots[side as usize]);
         }
     }
 }

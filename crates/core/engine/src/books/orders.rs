@@ -42,9 +42,9 @@ impl Trading<'_> {
         Location::new(stake, position)
     }
 
-    /// Puts an order that has this slot, or will, in its stake and behind its position.
+    /// Puts an order that will have this slot in its stake and behind its position.
     #[inline(never)]
-    pub(super) fn join_stake(&mut self, order: &Resting, slot: Slot, guess: Slot) -> Location {
+    fn join_stake(&mut self, order: &Resting, slot: Slot, guess: Slot) -> Location {
         let mut location = self.open_stake(order.stake_id(), guess);
         self.expose(&Resting { location, ..*order }, order.remaining.0.into());
         location.cell = self.books.stakes.add(location.stake, order, slot);

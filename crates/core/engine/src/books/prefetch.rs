@@ -359,23 +359,25 @@ impl Prefetch<Trading<'_>> for Restored {
     }
 }
 
-/// An order that is being netted.
-impl Prefetch<Trading<'_>> for Resting {
+/// Orders that are being netted, and share a stake.
+pub struct Netted<'a>(pub &'a [(Slot, Resting)]);
+
+impl Prefetch<Trading<'_>> for Netted<'_> {
     type Notes = Sighting;
 
     #[inline(always)]
     fn prefetch(&self, Trading { accounts, books, .. }: &Trading, stage: usize, stake: &mut Sighting) {
-        let Books { stakes, .. } = books;
+        let (Books { stakes, .. }, (_, order)) = (&**books, &self.0[0]);
         match stage {
             0 => {
-                stake.hash = look_up(&stakes.slab, self.stake_id());
-                stakes.prefetch_counts(self.account, self.sender);
-                stakes.prefetch_opening(accounts, self.stake_id(), 0);
-                accounts.prefetch_margin(self.account);
+                stake.hash = look_up(&stakes.slab, order.stake_id());
+                stakes.prefetch_counts(order.account, order.sender);
+                stakes.prefetch_opening(accounts, order.stake_id(), 0);
+                accounts.prefetch_margin(order.account);
             }
             1 => {
                 stake.slot = guess(&stakes.slab, stake.hash);
-                stakes.prefetch_opening(accounts, self.stake_id(), 1);
+                stakes.prefetch_opening(accounts, order.stake_id(), 1);
             }
             2 => _ = stakes.slab.get(stake.slot).inspect(|it| it.prefetch_insertion()),
             _ => {}

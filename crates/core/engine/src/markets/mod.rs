@@ -121,6 +121,12 @@ impl Markets {
         self.stale.iter().map(|&id| &self[id]).filter(|it| !it.delisted)
     }
 
+    /// It may say yes although [`stale`](Self::stale) has none.
+    #[inline(always)]
+    pub fn any_stale(&self) -> bool {
+        !self.stale.is_empty()
+    }
+
     #[inline]
     pub fn any_frozen(&self) -> bool {
         self.frozen > 0
