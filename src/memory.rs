@@ -70,6 +70,11 @@ pub fn stay_ahead_of_the_heap(megabytes: fn() -> usize, delay: Duration) -> io::
     })
 }
 
+/// The engine's large tables are not on the heap.
+pub fn stay_ahead_of_the_tables() -> io::Result<()> {
+    spawn(Duration::ZERO, tidewater_flat::touch_ahead)
+}
+
 /// The lowest stretch of this size that is free, in steps. One of a chunk or more lies in chunks that are wholly free.
 fn free_steps(bytes: usize) -> RangeInclusive<usize> {
     // With its header, a block of the full size would reach into one more chunk.

@@ -99,6 +99,7 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
             NodeId::Worker(..) | NodeId::Relay(_) => memory::stay_ahead_of_the_heap(|| 32, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(|| 150, RESTART)?,
             node => {
+                memory::stay_ahead_of_the_tables()?;
                 memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(cluster, node))?;
                 memory::stay_ahead_of_the_heap(megabytes_for_a_burst, Duration::ZERO)?;
             }

@@ -10,9 +10,10 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::*;
 use venue::{DOLLAR, Venue, fills, order, post_only};
 
-/// The bytes that `work` leaves allocated.
+/// The bytes that `work` leaves allocated or mapped.
 fn growth(work: impl FnOnce()) -> i64 {
-    allocation_counter::measure(work).bytes_current
+    let before = tidewater_flat::mapped_bytes();
+    allocation_counter::measure(work).bytes_current + (tidewater_flat::mapped_bytes() - before) as i64
 }
 
 /// Returns the block's fills.

@@ -15,7 +15,7 @@ pub struct FrozenAudit {
 }
 
 impl Engine {
-    /// Its cost is by the page, not by the account.
+    /// It copies no account.
     pub fn freeze_audit(&mut self) -> FrozenAudit {
         let (accounts, positions) = self.accounts.freeze();
         FrozenAudit { totals: self.audit_totals(), accounts, positions }
@@ -34,10 +34,13 @@ impl Engine {
 
 impl FrozenAudit {
     pub fn gather(self) -> Audit {
-        let mut accounts: Vec<_> = self.accounts.rows().map(|it| (Money(it.balance), Vec::new())).collect();
-        for &Position { account, market, lots, cost, .. } in self.positions.rows().filter(|it| it.lots != 0) {
-            accounts[account.0 as usize].1.push(PositionView { market, size: lots, cost: Money(cost) });
-        }
+        let mut accounts = Vec::new();
+        self.accounts.for_each(|it| accounts.push((Money(it.balance), Vec::new())));
+        self.positions.for_each(|&Position { account, market, lots, cost, .. }| {
+            if lots != 0 {
+                accounts[account.0 as usize].1.push(PositionView { market, size: lots, cost: Money(cost) });
+            }
+        });
         accounts.iter_mut().for_each(|(_, positions)| positions.sort_unstable_by_key(|it| it.market));
         Audit { accounts, ..self.totals }
     }

@@ -1,4 +1,5 @@
-//! A vector in pages, which a snapshot can share without copying.
+//! A vector in pages, which a snapshot can share without copying. It is for the keys, whose buckets live for seconds. Their pages go
+//! round the heap, where a [`Flat`](super::Flat) one would need fresh memory each time.
 //!
 //! Writes are spread over all pages, so copying a page on its first write would copy everything in the
 //! milliseconds after a snapshot. Instead the first writes to a shared page each copy one item, into a

@@ -29,6 +29,8 @@ pub struct Replica {
 impl Replica {
     /// As on a venue with seven gateways, it serves one, and stands by for another.
     pub fn open(folder: &Path) -> Self {
+        let toucher = std::thread::Builder::new().name("memory".into());
+        toucher.spawn(tidewater_flat::touch_ahead).expect("a thread can be started");
         let layout =
             Layout { shards: SHARDS, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: BEAT_US };
         let disk = Box::new(RealDisk::open(folder, Arc::new(|| {})).expect("the folder can be written"));
