@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Times this checkout's executor against the last release's own, on the same commits.
 
-The two take turns every 100,000 entries, so a noisy host slows both alike. Under the release's rules they must end with
-the same block, or this exits with 1. A row is as for the executor's benchmark, such as `sustained` or `peak-hour:20`.
+The two take turns on one core every 100,000 entries, so a noisy host slows both alike. Under the release's rules they
+must end with the same block, or this exits with 1.
+
+A row is as for the executor's benchmark, such as `sustained` or `peak-hour:20`.
 `real` has labels, deadlines, mass quotes, limits on grants and chosen leverage. `big-burst-awake` and `debtors` wake
 the ledger of shares. `crash`, `costly`, `crash-stops` and `swept-stops` are for their longest commits.
 """
@@ -72,6 +74,16 @@ def build_release() -> None:
     build(source, "release", BUILT / "release")
 
 
+def share_a_core(pids: list[int]) -> None:
+    """Moves the programs' engines to the core that the first is on, since a virtual machine's cores differ in speed."""
+    core = None
+    for pid in pids:
+        tasks = Path(f"/proc/{pid}/task").iterdir()
+        engine = next(task for task in tasks if (task / "comm").read_text().startswith("engine"))
+        core = int((engine / "stat").read_text().split()[38]) if core is None else core
+        os.sched_setaffinity(int(engine.name), {core})
+
+
 def take_turns(row: str, options: argparse.Namespace, traffic: str) -> list[Figures]:
     """The other program's figures, and then the checkout's."""
 
@@ -96,6 +108,7 @@ def take_turns(row: str, options: argparse.Namespace, traffic: str) -> list[Figu
         children.insert(0, child)
         if not until_waiting(child)[1]:
             sys.exit(f"{program} could not set {row} up")
+    share_a_core([child.pid for child in children])
     reports, is_running = ["", ""], [True, True]
     while any(is_running):
         for place, child in enumerate(children):
