@@ -19,6 +19,8 @@ const PREFETCHED_COPIES: usize = 8;
 /// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
 const LOOKUP_EVERY_US: Micros = 1_000;
 const LOOKUPS_AT_ONCE: usize = 512;
+/// A key and the trace of one attempt. The answers are about as long.
+const LOOKUP_BYTES: u64 = 44;
 /// How much longer than the shortest outage a copy waits for its first verdict, whatever the venue seems to be doing.
 const SILENCE_US: Micros = 500_000;
 
@@ -88,7 +90,10 @@ impl Copies {
         if !self.lookups.is_empty() && cx.now.mono_us >= self.lookups_at_us {
             self.lookups_at_us = cx.now.mono_us + LOOKUP_EVERY_US;
             let (mut keys, mut attempts) = (Vec::new(), Vec::new());
+            // Those that wait here for room may be settled meanwhile, and none is listed twice.
+            let room_bytes = cx.routes.executor().map_or(u64::MAX, |it| out.queues().urgent(it).room_bytes());
             while keys.len() < LOOKUPS_AT_ONCE
+                && keys.len() as u64 * LOOKUP_BYTES < room_bytes
                 && let Some(ticket) = self.lookups.pop_front()
             {
                 let Some(copy) = self.pending.get(ticket) else { continue };

@@ -78,3 +78,26 @@ fn a_duplicate_waits_for_the_attempt_that_is_queued_at_another_worker() {
     rig.run_ms(300);
     assert!(rig.submissions[0].1.insist);
 }
+
+#[test]
+fn look_ups_go_only_as_far_as_the_executors_link_has_room() {
+    let mut rig = Rig::new();
+    let set_room = |rig: &mut Rig, room_bytes: u64| {
+        let [urgent, _] = rig.out.queues_mut().0.entry(executor(0)).or_default();
+        urgent.measure(rig.now.mono_us, 28_000 - room_bytes, rig.now.mono_us, 14_000);
+    };
+    set_room(&mut rig, 0);
+    for id in 0..100 {
+        let entry = rig.submit_cancel(id);
+        rig.fates.insert((ALICE, entry.key), ran(&entry));
+        let sent = rig.submission();
+        rig.decline(&sent, Decline::Duplicate);
+    }
+    rig.run_ms(20);
+    assert_eq!(rig.metric("gateway_lookups_total"), 0.0);
+    for (room_bytes, answered) in [(440, 10), (28_000, 90)] {
+        set_room(&mut rig, room_bytes);
+        rig.run_ms(1);
+        assert_eq!(rig.verdicts().len(), answered);
+    }
+}
