@@ -36,7 +36,7 @@ tests missed one: forgetting that a copy at the second gateway may run. That is 
 
 ## Speed
 
-The first run, with the method of [the manual's table](../docs/performance.md#interfaces), while other programs used 8.6 cores:
+The first run, with the method of [the manual's table](../docs/sdks.md#speed), while other programs used 8.6 cores:
 
 | | Rust | Python | TypeScript |
 |---|---|---|---|
@@ -62,6 +62,8 @@ version had five runs of 300,000, in turn, on a machine with a load of 70 to 85.
 
 The first change had 14% of a profile, and gained about a fifth in three earlier runs, but nothing in these. The queue gains about 1 µs for a second way of removing a copy,
 and is left out ([the patch](queue-of-unanswered.patch)). Without it, five more runs gave 15.3 (13.8 to 15.4) against the port's 19.6 (16.6 to 22.0).
+
+On the venue a second run, which is the manual's, then gave 85,000 and 513,000 cancels a second. The machine was quieter too, so only part of that gain is the code's.
 
 Writing and parsing the JSON alone takes 2.7 µs. Of the rest the largest part is the garbage collector: 4,096 messages in flight outlive its young generation.
 A larger one gained under a tenth. The next step would be one flat record for a message, in place of its six objects.
