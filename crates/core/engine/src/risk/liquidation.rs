@@ -21,7 +21,6 @@ use super::RiskPass;
 use crate::accounts::{Pool, Standing};
 use crate::books::Taker;
 use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
-use crate::pipeline::{Prefetch, pipeline};
 use crate::scope::Scope;
 use crate::store::Slot;
 
@@ -98,14 +97,6 @@ struct Part {
 impl Part {
     fn all(slot: Slot) -> Self {
         Self { slot, kept: 0 }
-    }
-}
-
-impl Prefetch<RiskPass<'_>> for Pool {
-    type Notes = ();
-
-    fn prefetch(&self, pass: &RiskPass, stage: usize, (): &mut ()) {
-        self.account.prefetch(pass.accounts, stage, &mut ());
     }
 }
 
@@ -187,16 +178,16 @@ impl RiskPass<'_> {
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !pools.is_empty() {
             self.gather_crowd(sequel);
-            pipeline(self, &pools, |pass, _, &pool, ()| {
+            for pool in pools {
                 // Past the budget, each market that has had no turn still gets a short one.
-                let markets = pass.accounts.positions_in(pool).map(|(_, position)| position.market);
+                let markets = self.accounts.positions_in(pool).map(|(_, position)| position.market);
                 let is_first = markets.filter(|&market| sequel.served.insert(market)).count() > 0;
                 if sequel.steps < LIQUIDATION_OVERRUN * budget {
-                    sequel.steps += pass.liquidate_pool(pool, pass.budget(MAX_MATCHES), sequel);
+                    sequel.steps += self.liquidate_pool(pool, self.budget(MAX_MATCHES), sequel);
                 } else if is_first {
-                    pass.liquidate_pool(pool, pass.budget(SHORT_TURN_FILLS), sequel);
+                    self.liquidate_pool(pool, self.budget(SHORT_TURN_FILLS), sequel);
                 }
-            });
+            }
             pools = std::mem::take(&mut sequel.bankrupted).into_iter().collect();
         }
     }
