@@ -25,12 +25,16 @@ use self::window::Window;
 /// An executor needs every lane, and a different quorum may be quickest for each. So every link is waited for, but only while
 /// more than three have been full within so many round trips. Three slow replicas then cannot set the venue's rate.
 const STRAGGLERS_ROUND_TRIPS: u64 = 24;
-/// A link with so many of its windows queued has been left behind.
+/// A link with so many of its windows queued has been left behind. A window may be smaller than one batch, so it takes so many
+/// bytes too.
 const LEFT_BEHIND_WINDOWS: u64 = 8;
+const LEFT_BEHIND_BYTES: u64 = 256 << 10;
 /// The rate at which the queue drains is averaged over about this time.
 const RATE_US: f64 = 200_000.0;
 /// A queue counts for no more than this multiple of its age. It would seem long while cold connections open their windows.
 const MOST_AGES: u64 = 2;
+/// About what a batch takes on a link beside its body. A throttled lane's batches are only a few times that.
+const FRAMING_BYTES: u64 = 128;
 /// Links' round trips are read about this often.
 const LEAST_ROUND_US: Micros = 10_000;
 
@@ -104,7 +108,7 @@ impl HeavyQueue {
         self.held_bytes -= bytes;
         self.drained_bytes += bytes as f64;
         self.window.note_left(now_us, batch.0.tip.seq, bytes);
-        self.link_rate.note_left(now_us, bytes, self.pace_us);
+        self.link_rate.note_left(now_us, bytes + FRAMING_BYTES, self.pace_us);
         Some((batch, list_price))
     }
 
@@ -124,7 +128,7 @@ impl HeavyQueue {
         let straggles = |link: &SendQueue| {
             link.is_backed_up()
                 && link.is_moving(self.round_trip_us)
-                && link.bytes < LEFT_BEHIND_WINDOWS * link.window_bytes
+                && link.bytes < LEFT_BEHIND_BYTES.max(LEFT_BEHIND_WINDOWS * link.window_bytes)
         };
         always_free.count() >= needed
             || bulk.clone().filter(|link| !link.is_backed_up()).count() >= needed && !bulk.any(straggles)

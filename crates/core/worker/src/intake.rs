@@ -11,7 +11,7 @@ use tidewater_types::machine::Now;
 use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{Decline, KeyGroup, Refused, Submission};
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, SenderId, Shard, UnixMillis};
+use tidewater_types::{Class, GatewayId, Incarnation, Key, Micros, ReplicaId, SenderId, Shard, UnixMillis};
 
 use crate::author::Author;
 use crate::contents::Contents;
@@ -116,19 +116,26 @@ impl Intake {
             let waited_us = copy.age_us.saturating_add(copy.unread_us);
             let offer =
                 Offer { waited_us, is_repeat: copy.is_repeat, ..Offer::of(copy.holder, entry, class) };
-            match self.admission.admit(now_us, offer) {
-                Ok(Admitted::Light) => {}
-                Ok(Admitted::Heavy) => {
-                    kind = LaneKind::Heavy;
-                    self.contents.add(group);
-                    Routed::rewrite(&mut self.scratch, Attempt { is_heavy: true, ..attempt });
-                }
+            let admitted = match self.admission.admit(now_us, offer) {
+                Ok(admitted) => admitted,
                 // The engine runs a cancel that is too old to refuse, and only it knows which are.
                 Err(_)
                     if copy.insist
                         && kind == LaneKind::Cancels
-                        && !self.filter.turns_away(entry.key, print) => {}
+                        && !self.filter.turns_away(entry.key, print) =>
+                {
+                    if class == Class::Exit {
+                        Admitted::Light
+                    } else {
+                        Admitted::Heavy
+                    }
+                }
                 Err(throttle) => return Err(Decline::Throttled(offer.class, throttle)),
+            };
+            if admitted == Admitted::Heavy {
+                kind = LaneKind::Heavy;
+                self.contents.add(group);
+                Routed::rewrite(&mut self.scratch, Attempt { is_heavy: true, ..attempt });
             }
             self.timing.took(now_us, kind, class);
         }

@@ -65,6 +65,8 @@ pub struct Worker {
     to_show: Option<Vec<Receipt>>,
     /// The watermark that the primary last heard.
     watermark_told: Option<Height>,
+    /// The one that batches are cut with, as of the last poll.
+    batches_watermark: Option<Height>,
     fetches: Fetches,
     /// Lanes are cut together, at most once a pace, so that their batches share a packet.
     cut_due_us: Micros,
@@ -128,6 +130,7 @@ impl Worker {
             arrived: Vec::new(),
             to_show: None,
             watermark_told: None,
+            batches_watermark: None,
             fetches: Fetches::default(),
             cut_due_us: 0,
             stream_due_us: 0,
@@ -184,7 +187,7 @@ impl Worker {
                 let held_us = self.transits.entry(gateway).or_default().note(now_us, sent_us);
                 copies.iter_mut().for_each(|copy| copy.unread_us = copy.unread_us.saturating_add(held_us));
                 self.intake.timing.held_us = held_us;
-                self.submit(now, gateway, &copies, out);
+                self.submit(now, gateway, &copies, out)?;
                 self.intake.arrivals.gateways.note(now_us, gateway, watermark);
             }
             (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
@@ -301,21 +304,33 @@ impl Worker {
         Ok(())
     }
 
-    fn submit(&mut self, now: Now, gateway: GatewayId, copies: &[Submission], out: &mut Outbox) {
+    fn submit(
+        &mut self,
+        now: Now,
+        gateway: GatewayId,
+        copies: &[Submission],
+        out: &mut Outbox,
+    ) -> Result<(), Halt> {
         let unavailable = matches!(self.condition(now.mono_us), Condition::Unavailable(_));
         // A gateway takes that refusal as word of ill health, so it must hear of the recovery.
         self.health_told.take_if(|healthy| *healthy && unavailable);
-        let mut decline = |copy: &Submission| {
-            if unavailable {
+        let mut declined = Vec::new();
+        for copy in copies {
+            let decline = if unavailable {
                 (!copy.is_trial).then_some(Decline::Unavailable)
             } else {
                 self.intake.take(now, gateway, copy, false).err()
+            };
+            declined.extend(decline.map(|it| (copy.ticket, it)));
+            // A gateway that has lost its worker sends megabytes at once, and nothing can pass a batch that has left.
+            if self.intake.authors.iter().any(|author| author.is_full()) {
+                self.cut_batches(now.mono_us, out)?;
             }
-        };
-        let declined: Vec<_> = copies.iter().filter_map(|copy| Some((copy.ticket, decline(copy)?))).collect();
+        }
         if !declined.is_empty() {
             out.send(NodeId::Gateway(gateway), ToGateway::Declined(declined));
         }
+        Ok(())
     }
 
     fn free_keys(&mut self, now_us: Micros, from: NodeId, refusals: Vec<Refused>, out: &mut Outbox) {
@@ -446,19 +461,14 @@ impl Worker {
     }
 
     /// Cuts the batches that are due, and returns when the next is.
-    fn cut_batches(
-        &mut self,
-        now_us: Micros,
-        watermark: Option<Height>,
-        out: &mut Outbox,
-    ) -> Result<Micros, Halt> {
+    fn cut_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
         let round = now_us >= self.cut_due_us;
         self.send_heavy_batches(now_us, out)?;
         for kind in 0..self.intake.authors.len() {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
-                let (packed, list_price) = author.cut(now_us, since, watermark);
+                let (packed, list_price) = author.cut(now_us, since, self.batches_watermark);
                 self.intake.timing.cut(now_us, packed.0.lane.kind, packed.0.tip.seq);
                 if kind == LaneKind::Heavy as usize {
                     if let Some(groups) = self.intake.contents.take().filter(|_| self.lists_contents) {
@@ -670,7 +680,8 @@ impl Machine for Worker {
             &self.timers,
             out,
         ));
-        let batch_due_us = self.cut_batches(now_us, watermark, out)?;
+        self.batches_watermark = watermark;
+        let batch_due_us = self.cut_batches(now_us, out)?;
         self.report(now_us, watermark, heartbeat, out)?;
         let sync_due_us = self.batch_store.sync(now_us, self.timers.pace_us);
         if now_us.saturating_sub(self.poll_due_us) > HEARTBEAT_US {

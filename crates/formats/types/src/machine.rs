@@ -77,7 +77,7 @@ impl Outbox {
         &mut self.1
     }
 
-    /// From the end of one sleep to the start of the next.
+    /// From the end of one sleep to the start of the next, but for any stall of the host.
     pub fn turn_us(&self) -> Micros {
         self.2
     }

@@ -13,6 +13,8 @@ use crate::{Micros, NodeId};
 /// One window is on its way, and one more must be ready for its acknowledgements, or the window would never grow.
 const WINDOWS: u64 = 2;
 
+const SHORT_DELAY_US: Micros = 8_000;
+
 /// The longest that one lost packet holds a connection up, beyond a round trip. Links ask the kernel for this.
 pub const RETRANSMISSION_US: Micros = 30_000;
 
@@ -56,6 +58,12 @@ impl SendQueue {
     /// How much more it can take without delaying what follows by over a round trip.
     pub fn room_bytes(&self) -> u64 {
         (WINDOWS * self.window_bytes).saturating_sub(self.bytes)
+    }
+
+    /// The same for what is no first copy. A window may be from before the network had a queue, so that shrinks it too.
+    pub fn extra_room_bytes(&self) -> u64 {
+        (WINDOWS * self.window_bytes * SHORT_DELAY_US / self.delay_us.max(SHORT_DELAY_US))
+            .saturating_sub(self.bytes)
     }
 
     pub fn is_backed_up(&self) -> bool {

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
+use nix::time::ClockId;
 use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
 use tidewater_types::epoch::{Lineage, Plan};
@@ -20,6 +22,9 @@ use crate::stop::Stop;
 use crate::{Finalize, roll_call};
 
 const MAX_REQUESTS: usize = 64;
+/// A turn may be long because its thread shares a core with so many others. Beyond that the host has stalled it, which no
+/// lighter load would mend.
+const MOST_SHARERS: u64 = 4;
 const LOOK_EVERY_US: Micros = 1_000_000;
 
 enum Request {
@@ -95,6 +100,8 @@ pub(crate) struct Driver {
     look_us: Micros,
     guard: Guard,
     pub turns: Arc<Turns>,
+    /// The thread's CPU time as its last turn ended.
+    cpu_us: Micros,
     /// The machine is on another thread, which records its own turns.
     pub is_lent: bool,
     /// The thread moves there at its first wait, once it has started all of its own.
@@ -152,6 +159,7 @@ impl Driver {
                 look_us: 0,
                 guard,
                 turns: Arc::default(),
+                cpu_us: 0,
                 is_lent: false,
                 core,
             },
@@ -195,8 +203,10 @@ impl Driver {
         }
         self.renew_greeting();
         if !self.is_lent {
-            self.out.set_turn_us(mono_us() - self.net.woke_us());
-            self.turns.record(self.out.turn_us());
+            let (turn_us, cpu_us) = (mono_us() - self.net.woke_us(), thread_cpu_us());
+            let worked_us = cpu_us.saturating_sub(std::mem::replace(&mut self.cpu_us, cpu_us));
+            self.out.set_turn_us(turn_us.min(MOST_SHARERS * worked_us));
+            self.turns.record(turn_us);
         }
         let events = self.net.wait(deadline_us)?;
         let now = now();
@@ -304,6 +314,11 @@ impl Driver {
         status.add("loop_busy_seconds_total", &[], self.turns.busy_us.load(Relaxed) as f64 / 1e6);
         status
     }
+}
+
+fn thread_cpu_us() -> Micros {
+    let time = ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every thread has this clock");
+    Duration::from(time).as_micros() as Micros
 }
 
 fn other_history(mine: Lineage, plan: Plan, greeted: &BTreeMap<NodeId, Lineage>) -> Option<String> {

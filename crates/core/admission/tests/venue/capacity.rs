@@ -335,6 +335,26 @@ fn a_new_leader_still_relieves_workers_whose_backlog_grows() {
 }
 
 #[test]
+fn a_backlog_that_the_engine_refuses_quickly_does_not_raise_the_figure() {
+    let finder = &mut CapacityFinder::new(PACE_US);
+    let full = tidewater_admission::Load { backlog_us: 300_000, ..THROTTLING };
+    let committed_per_s = step(finder, 0..300, full);
+    let refusing = tidewater_admission::Load { done_per_s: 2_000_000, committed_per_s, ..full };
+    assert!(step(finder, 300..600, refusing).unwrap() <= 450_000);
+}
+
+#[test]
+fn a_new_leader_goes_by_the_speed_that_it_saw_and_not_by_a_figure_that_was_working_a_backlog_off() {
+    let (finder, committed_per_s) = (&mut CapacityFinder::new(PACE_US), Some(200_000));
+    let queued =
+        tidewater_admission::Load { workers_us: 900_000, busy_part: 0.1, committed_per_s, ..THROTTLING };
+    step(finder, 0..500, queued);
+    finder.take_over(committed_per_s);
+    let figure = step(finder, 500..600, tidewater_admission::Load { workers_us: 0, ..queued }).unwrap();
+    assert!((440_000..460_000).contains(&figure), "the figure is {figure}");
+}
+
+#[test]
 fn a_new_leader_does_not_raise_the_figure_of_a_venue_that_is_far_behind() {
     let load = tidewater_admission::Load { backlog_us: 1_500_000, done_per_s: 20_000, ..THROTTLING };
     let finder = &mut new_leader(Some(12_000));

@@ -18,9 +18,12 @@ struct Venue {
     disks: u64,
     /// Added to every receipt, whatever the load.
     late_us: Micros,
+    /// TCP's windows are from a time when the links were fast, so all that is written queues in the network.
+    has_stale_windows: bool,
 }
 
-const QUICK: Venue = Venue { offered: 5, links: [FAST; 6], disks: FAST, late_us: 0 };
+const QUICK: Venue =
+    Venue { offered: 5, links: [FAST; 6], disks: FAST, late_us: 0, has_stale_windows: false };
 
 #[derive(Debug, Default)]
 struct Run {
@@ -42,6 +45,8 @@ fn play(venue: Venue) -> Run {
     let (mut links_free_us, mut disks_free_us, bytes) = ([0; 6], 0, venue.offered * PACE_US);
     // For each batch that has left: when each replica's receipt comes.
     let mut receipts_us = Vec::<[Micros; REPLICAS]>::new();
+    // For each batch and link: when it had entered the link, and how long it had waited for that.
+    let mut waits_us = Vec::<[(Micros, Micros); 6]>::new();
     for (seq, now_us) in (1..).zip((PACE_US..2_000_000).step_by(PACE_US as usize)) {
         let held =
             std::array::from_fn(|replica| receipts_us.partition_point(|it| it[replica] <= now_us) as u64);
@@ -63,12 +68,27 @@ fn play(venue: Venue) -> Run {
                 let (mut link, rate) = (SendQueue::default(), venue.links[peer]);
                 let queued_bytes = (links_free_us[peer] + ROUND_TRIP_US).saturating_sub(now_us) * rate;
                 link.measure(now_us, queued_bytes, 0, rate * ROUND_TRIP_US);
-                Some([SendQueue::default(), link])
+                let mut urgent = SendQueue::default();
+                if venue.has_stale_windows {
+                    let acked = receipts_us.len() as u64 * bytes;
+                    link.measure(
+                        now_us,
+                        queued_bytes,
+                        acked.saturating_sub(queued_bytes),
+                        FAST * ROUND_TRIP_US,
+                    );
+                    // An acknowledgement tells of the queue that its packet met.
+                    let newest = waits_us.iter().rev().find(|it| it[peer].0 + ROUND_TRIP_US <= now_us);
+                    link.delay_us = newest.map_or(0, |it| it[peer].1);
+                    urgent.delay_us = link.delay_us;
+                }
+                Some([urgent, link])
             });
             if queue.pop(now_us, &links).is_none() {
                 break;
             }
             disks_free_us = disks_free_us.max(now_us) + bytes / venue.disks;
+            waits_us.push(links_free_us.map(|free_us| (free_us.max(now_us), free_us.saturating_sub(now_us))));
             let mut receipts = [disks_free_us; REPLICAS];
             for (peer, free_us) in links_free_us.iter_mut().enumerate() {
                 *free_us = now_us.max(*free_us) + bytes / venue.links[peer];
@@ -99,6 +119,12 @@ fn slow_links_are_kept_busy_with_short_queues_and_the_rest_is_the_backlog() {
     let run = play(Venue { offered: 4, links: [FAST, FAST, 2, 2, 2, 2], ..QUICK });
     assert!(run.rate > 1.9 && run.links_us < 30_000, "{run:?}");
     assert!((1_700_000..2_300_000).contains(&run.backlog_us), "{run:?}");
+}
+
+#[test]
+fn a_queue_in_the_network_is_kept_short_though_tcp_would_fill_it() {
+    let run = play(Venue { offered: 4, links: [2; 6], has_stale_windows: true, ..QUICK });
+    assert!(run.rate > 1.6 && run.links_us < 30_000, "{run:?}");
 }
 
 #[test]

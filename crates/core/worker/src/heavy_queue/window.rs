@@ -17,8 +17,8 @@ const SLOW_DISKS_BYTES_PER_MS: u64 = 250;
 const SLOW_DISKS_QUEUE_US: Micros = 15_000;
 /// The quickest is taken to get a microsecond slower in so many.
 const FORGOTTEN_EVERY: Micros = 200;
-/// Disks are no longer slow once syncs have been quick for so long. One may be quick only because the window has been small.
-const QUICK_SYNCS_US: Micros = 500_000;
+/// Syncs may be quick only because the window has been small. So while they are, both of those double in each such time.
+const QUICK_SYNCS_US: Micros = 100_000;
 /// After so long with no heavy batch, no delay is of their making.
 const IDLE_US: Micros = 1_000_000;
 
@@ -28,6 +28,14 @@ struct Flying {
     /// The lane's totals as it left.
     certified_bytes: u64,
     left_bytes: u64,
+}
+
+/// A certificate has been overdue while this worker's own sync was slow.
+#[derive(Clone, Copy)]
+struct SlowDisks {
+    /// When its last slow sync since then was.
+    seen_us: Micros,
+    doublings: u64,
 }
 
 pub struct Window {
@@ -43,8 +51,7 @@ pub struct Window {
     quickest_us: Micros,
     /// The batches that this worker's own disk has yet to sync, and when each left.
     unsynced: VecDeque<(u64, Micros)>,
-    /// A certificate has been overdue while this worker's sync was slow. When its last slow sync since then was.
-    slow_sync_us: Option<Micros>,
+    slow_disks: Option<SlowDisks>,
 }
 
 impl Window {
@@ -58,13 +65,13 @@ impl Window {
             round_bytes: 0,
             quickest_us: timers.certificate_us,
             unsynced: VecDeque::new(),
-            slow_sync_us: None,
+            slow_disks: None,
         }
     }
 
     pub fn has_room(&self) -> bool {
         let least_per_ms =
-            if self.slow_sync_us.is_some() { SLOW_DISKS_BYTES_PER_MS } else { TRUSTED_BYTES_PER_MS };
+            self.slow_disks.map_or(TRUSTED_BYTES_PER_MS, |it| SLOW_DISKS_BYTES_PER_MS << it.doublings);
         self.left_bytes - self.certified_bytes < self.round_bytes.max(least_per_ms * self.round_us / 1_000)
     }
 
@@ -89,16 +96,17 @@ impl Window {
     pub fn follow(&mut self, now_us: Micros, certified: u64, synced: u64, timers: &Timers) {
         let is_overdue = self.uncertified.front().is_some_and(|it| now_us > it.left_us + self.round_us);
         let is_slow = self.unsynced.front().is_some_and(|&(_, left_us)| now_us > left_us + self.round_us / 4);
-        if is_slow && (is_overdue || self.slow_sync_us.is_some()) {
-            self.slow_sync_us = Some(now_us);
-        }
-        self.slow_sync_us.take_if(|slow_us| now_us > *slow_us + QUICK_SYNCS_US);
+        let seen_us = self.slow_disks.map(|it| it.seen_us);
+        let seen_us = if is_slow && (is_overdue || seen_us.is_some()) { Some(now_us) } else { seen_us };
+        self.slow_disks = seen_us
+            .map(|seen_us| SlowDisks { seen_us, doublings: (now_us - seen_us) / QUICK_SYNCS_US })
+            .filter(|it| it.doublings < (TRUSTED_BYTES_PER_MS / SLOW_DISKS_BYTES_PER_MS).ilog2().into());
         while self.unsynced.pop_front_if(|(seq, _)| *seq <= synced).is_some() {}
         while let Some(batch) = self.uncertified.pop_front_if(|it| it.seq <= certified) {
             let took_us = (now_us - batch.left_us).max(1);
             self.quickest_us = took_us.min(self.quickest_us + (now_us - self.certified_us) / FORGOTTEN_EVERY);
-            let round_us = match self.slow_sync_us {
-                Some(_) => self.round_us.min(self.quickest_us + SLOW_DISKS_QUEUE_US),
+            let round_us = match self.slow_disks {
+                Some(it) => self.round_us.min(self.quickest_us + (SLOW_DISKS_QUEUE_US << it.doublings)),
                 None => self.round_us,
             };
             self.round_bytes = (batch.left_bytes - batch.certified_bytes) * round_us / took_us;

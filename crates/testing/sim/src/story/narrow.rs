@@ -51,6 +51,8 @@ struct Conditions {
     burst_ms: u64,
     /// The machines carry the burst, so the makers must not be throttled.
     is_served: bool,
+    /// A third of the way through the burst the leader's replica dies, and it starts again a second later.
+    leader_dies: bool,
 }
 
 const CLEAN: Conditions = Conditions {
@@ -63,6 +65,7 @@ const CLEAN: Conditions = Conditions {
     burst_per_s: 1_500_000,
     burst_ms: 200,
     is_served: true,
+    leader_dies: false,
 };
 
 /// What the checker follows the committed capacity down to, where the links or disks carry less than is offered.
@@ -116,6 +119,16 @@ impl Market<'_, '_> {
     }
 }
 
+fn restart_the_leader(world: &mut World) {
+    let leader = Some(world.witness.leader());
+    for index in 0..world.nodes.len() {
+        if world.nodes[index].id.replica() == leader {
+            world.stop(index, false);
+            world.start_at(world.now_us() + 1_000 * MS, index);
+        }
+    }
+}
+
 impl Conditions {
     fn impose(self, world: &mut World, until_us: Micros) {
         let regions = world.scenario.layout.regions;
@@ -159,7 +172,12 @@ impl Conditions {
         market.offer(CALM_PER_S, 500);
         let calm = market.offer(CALM_PER_S, CALM_MS - 700);
         market.offer(CALM_PER_S, 200);
-        let burst = market.offer(CALM_PER_S + self.burst_per_s, self.burst_ms);
+        let first_ms = if self.leader_dies { self.burst_ms / 3 } else { self.burst_ms };
+        let mut burst = market.offer(CALM_PER_S + self.burst_per_s, first_ms);
+        if self.leader_dies {
+            restart_the_leader(market.world);
+        }
+        burst.extend(market.offer(CALM_PER_S + self.burst_per_s, self.burst_ms - first_ms));
         let cancels = [calm, burst, market.offer(CALM_PER_S, RECOVERY_MS), market.offer(CALM_PER_S, 1_000)];
         market.offer(CALM_PER_S, 500);
         let Market { makers, most_queued_bytes, .. } = market;
@@ -308,12 +326,38 @@ fn a_lasting_flood_with_reno_is_no_collapse() {
 }
 
 #[test]
+fn a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_is_no_collapse() {
+    Conditions { link_bytes_per_s: Some(100 * MBIT), burst_ms: 3_000, leader_dies: true, ..CLEAN }
+        .assert_no_collapse();
+}
+
+/// Two workers keep long heavy queues, which lowers no capacity, and their gateways then send to far workers.
+#[test]
+#[should_panic(expected = "it collapsed")]
+fn known_issue_a_lasting_flood_with_reno_in_which_the_leader_dies_is_no_collapse() {
+    Conditions {
+        loss_percent: 1.0,
+        congestion: Congestion::Reno,
+        burst_ms: 3_000,
+        leader_dies: true,
+        ..CLEAN
+    }
+    .assert_no_collapse();
+}
+
+#[test]
 fn slow_disks_are_no_collapse() {
     Conditions { disk_bytes_per_s: Some(30_000_000), ..CLEAN }.assert_no_collapse();
 }
 
+/// The archive begins to write while the logs have the whole disk, and what is on its way then takes three times as long.
 #[test]
-#[should_panic(expected = "it collapsed")]
-fn known_issue_a_lasting_flood_on_slow_disks_is_no_collapse() {
+#[should_panic(expected = "it collapsed: quiet cancels were slow")]
+fn known_issue_the_archives_first_write_in_a_flood_on_slow_disks_is_no_collapse() {
+    Conditions { seed: 1, disk_bytes_per_s: Some(30_000_000), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
+}
+
+#[test]
+fn a_lasting_flood_on_slow_disks_is_no_collapse() {
     Conditions { disk_bytes_per_s: Some(30_000_000), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
 }
