@@ -135,10 +135,18 @@ Single runs of the quick build, on a 32-core machine that others shared. Latenci
 |---|---|---|---|---|---|---|
 | `real-links-100` | Before | 435 | 6,260 | 285 | 9 | 14.6%; 1 |
 | | The finder, and a first `LinkRate` (three runs) | 359, 472, 417 | 4,946, 6,125, 1,836 | 283, 324, 309 | 5, 7, 5 | 0.5%; 5 |
+| | **As it is now,** with the links' open windows too | **824** | 8,050, and 1,630 wrong throttles | 367 | 2 | 0.2%; none |
 | `real-loss-reno` | Before | 795 | 2,141, and 79 wrong throttles | 326 | 3 | 2.9%; 2 |
 | | The finder, and `NarrowLinks` | 317 | 1,896 | 265 | 4 | 0.4%; 7 |
+| | As it is now. The machine was full, so this says nothing of the rule | 7,279 | 51,938, and keys expired | 292 | 5 | 0.1%; 25 |
+
+**So the aim of 250 ms is missed on real kernels, and the last run at 100 Mbit/s is the worst.** Its calm was 31 ms. Three gateways left their workers within 200 ms of the burst's
+start, and the links then delivered only 175,000 a second, where earlier runs had 230,000 to 330,000. The present `LinkRate`, the links' open windows and changes to gateways all came
+between those runs, and I have not told them apart. Heavy batches may now give way to traffic that does not, such as copies that gateways send again. The simulator does not show it, since its windows start small.
 
 ## What is left
+
+First, run `real-links-100` with each of those three changes alone. `saturated`, `overrun`, `real-loss-5` and the disks' workloads have not been run on this rule, and no `capacity_floor` has been measured.
 
 1. **The first 50 ms of a burst on capped links.** Round trips show a queue only after a round trip and TCP's smoothing. By then 250 KB are in each socket,
    where the link holds 70. The age of the oldest unacknowledged byte on a link within the region would show it after 10 ms. A stalled neighbour looks the same, though, and would slow a burst on good links.
