@@ -73,3 +73,10 @@ An independent test, by a model that had not written the screen, found more:
 `benches/frames.ts` watched the first market during `signal-burst`, once, with a development build on a shared 32-core machine. The venue
 was overloaded, and its cancels had a p99 of 1.5 s. The page drew 1,213 frames in 20.2 s, with a median gap of 17 ms, a p99 of 22 ms and at
 most 35 ms. No account was open. A test covers one with up to 1,500 orders, but counts elements and does not time them.
+
+## A race in the demo's oracle
+
+On a busy machine, two of the screen's tests waited for ever for a mark that they had set. The page was right. The demo's oracle makes a key,
+reads the marks and repeats them, and so undid a price that was posted by hand with a smaller key but had yet to run. On `continental`, 6 of 100
+such prices were lost. A still venue now makes that key a round ahead, and lost none of 100. A price that takes over a second to run can still be lost.
+So can one on a moving demo, whose keys must date its prices.

@@ -167,3 +167,14 @@ fn the_demo_markets_move_and_trade_and_others_are_left_alone() {
         (&"100".into(), &"1".into(), &Value::Null)
     );
 }
+
+#[test]
+fn prices_posted_by_hand_stand_on_a_still_venue() {
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    let (_venue, _) = up(dir, "--topology continental --still");
+    // Together they outlast many rounds, so some are on their way when the demo reads the prices that it repeats.
+    (3..103).for_each(|number| _ = succeed(dir, &format!("operator price DEMO{number}-PERP 100.5")));
+    let listed: Value = serde_json::from_str(&succeed(dir, "markets --json")).unwrap();
+    assert_eq!(listed["markets"].as_array().unwrap().iter().filter(|it| it["mark"] == "100.5").count(), 100);
+}

@@ -11,7 +11,7 @@ use tidewater_types::orders::Ladder;
 use tidewater_types::query::{MarketView, QueryError};
 use tidewater_types::risk::Control;
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Price, Rejection, Size};
+use tidewater_types::{AccountId, Action, Effect, Key, MarketId, Money, Price, Rejection, Size};
 
 use crate::commands::trade::key_files;
 
@@ -40,7 +40,7 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
         execute(operator, [operate(Operation::ListMarket(spec))]).await?;
     }
     execute(operator, missing.map(|spec| operate(Operation::ListMarket(spec)))).await?;
-    post_prices(oracle, |_| None).await?;
+    post_prices(oracle, oracle.client().fresh_key(), |_| None).await?;
 
     for (number, name) in (0..).zip(OWNERS.into_iter().chain([AGENT])) {
         let path = folder.sender_key(name);
@@ -105,12 +105,14 @@ async fn is_missing(operator: &Sender, account: AccountId) -> Result<bool, Error
 
 /// Posts the prices that `step` gives, and returns those. Each other market's last price is repeated, so that one
 /// posted by hand stands, and a far one is borne out.
+///
+/// Of two prices, the greater key stands. So one posted by hand is undone only if it was on its way from before `key` was
+/// made until this call.
 pub async fn post_prices(
     oracle: &Sender,
+    key: Key,
     mut step: impl FnMut(&MarketView) -> Option<Price>,
 ) -> Result<Vec<(MarketId, Price)>> {
-    // The key is made first, so that a price posted by hand meanwhile has the greater one.
-    let key = oracle.client().fresh_key();
     let (markets, risks) = (oracle.markets().await?, oracle.risk().await?);
     let (mut prices, mut moved) = (Vec::new(), Vec::new());
     for (market, risk) in markets.iter().zip(risks).filter(|(_, risk)| !risk.delisted) {

@@ -46,9 +46,11 @@ impl Life {
     /// A still venue only has its prices repeated. Without that its markets would take only cancels.
     pub async fn run(mut self, is_still: bool) {
         for round in 0.. {
+            // It is made a round ahead, so that a price posted by hand before it has time to run and be read.
+            let early_key = self.oracle.client().fresh_key();
             tokio::time::sleep(ROUND).await;
             let played = match is_still {
-                true => demo::post_prices(&self.oracle, |_| None).await.map(drop),
+                true => demo::post_prices(&self.oracle, early_key, |_| None).await.map(drop),
                 false => self.play(round).await,
             };
             if let Err(error) = played {
@@ -73,7 +75,7 @@ impl Life {
             let drift = self.crash.as_ref().map_or(0, |crash| crash.drift(round, market));
             Some(Price(market.mark.0.saturating_add_signed(offset - before.unwrap_or(0) + drift).max(1)))
         };
-        let moved = demo::post_prices(&self.oracle, step).await?;
+        let moved = demo::post_prices(&self.oracle, self.oracle.client().fresh_key(), step).await?;
 
         // A run of 0.1.0 left plain orders, which no ladder replaces.
         let clear =
