@@ -124,9 +124,13 @@ async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_burst
     assert!(maker.ran > 0.0 && maker.throttled > 0.0, "{} ran, {} throttled", maker.ran, maker.throttled);
     sleep(Duration::from_secs(1)).await;
     assert_eq!(total(&venue, "admission_throttled_total", ("class", "make")), maker.throttled);
-    // What the engine throttles is taken off what passes next, so the last burst may still count.
-    let admitted = total(&venue, "admission_admitted_total", ("class", "make"));
-    assert!((maker.ran..=maker.ran + 240.0).contains(&admitted), "{admitted}, but {} ran", maker.ran);
+    // What the engine throttles is taken off what passes next. So the counts are equal once enough has passed.
+    venue.operate(Operation::SetCapacity { per_second: 1_000_000 }).await;
+    eventually("the admitted count is what ran", async || {
+        maker.requote().await;
+        total(&venue, "admission_admitted_total", ("class", "make")) == maker.ran
+    })
+    .await;
 
     for (view, part) in &views {
         let of_makers = |list: &str| {

@@ -61,8 +61,9 @@ fn succeed(folder: &Path, words: &str) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
     let output =
         command.current_dir(folder).env("TIDEWATER_DIR", ".").args(words.split(' ')).output().unwrap();
-    assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{words}: {said}{}", String::from_utf8_lossy(&output.stderr));
+    said
 }
 
 /// Removes the files and folders in `data/` whose folder and name begin so.

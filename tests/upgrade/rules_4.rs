@@ -27,6 +27,9 @@ async fn confirm_the_clock(venue: &Venue, folder: &Path) {
     };
     venue.await_all("an unconfirmed clock", &["primary-0"], waits).await;
     succeed(folder, "operator set-clock");
+    // `finalize` is refused while replicas are still starting.
+    venue.await_all("every executor", &NODES, |it| it.status.waiting_for.is_none()).await;
+    venue.await_agreement().await;
 }
 
 async fn await_rules(venue: &Venue, rules: f64) {
