@@ -60,3 +60,4 @@
 | The trading page placed an order when Enter was pressed to log in | [enter-placed-an-order](enter-placed-an-order.md) |
 | Orders outlived a cancel-all, with keys from the repository's own recipe | [recipes-keys-did-not-rise](recipes-keys-did-not-rise.md) |
 | A living client kept a dead one's orders on the book | [living-client-kept-a-dead-ones-orders](living-client-kept-a-dead-ones-orders.md) |
+| A client learned too late that its gateway was cut off | [slow-pings-made-failover-late](slow-pings-made-failover-late.md) |

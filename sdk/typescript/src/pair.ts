@@ -18,6 +18,7 @@ const MOST_SAVED_COPIES = 4;
 const PINGS_PER_SILENCE = 4;
 const SPARE_PING_MS = 10_000;
 const COMPARING_MS = 60;
+const LAST_MOVE_MS = 150;
 const CONVINCING_PINGS = 8;
 const GRACE_MS = 5;
 const NOISE_MS = 8;
@@ -139,7 +140,12 @@ export class Pair {
     if (time < this.reviewAt(sentAt)) return this.reviewAt(sentAt);
     const isLong = waitedMs >= patienceMs * 1.5;
     const isSuspect = isLong || time >= this.#heardAt + patienceMs / (isCancel ? 8 : 2);
-    if (isSuspect && time >= this.#askedAt + Math.max(patienceMs * 0.75, this.#askedAt - sentAt)) {
+    const askedAfterMs = this.#askedAt - sentAt;
+    const gapMs =
+      askedAfterMs < LAST_MOVE_MS
+        ? Math.min(patienceMs * 0.75, COMPARING_MS)
+        : Math.max(patienceMs * 0.75, askedAfterMs);
+    if (isSuspect && time >= this.#askedAt + gapMs) {
       this.#first.dueAt = this.#askedAt = time;
       if (this.#second && isLong) this.#second.dueAt = time;
     }

@@ -21,6 +21,7 @@ _MOST_SAVED_COPIES = 4
 _PINGS_PER_SILENCE = 4
 _SPARE_PING_S = 10
 _COMPARING_S = 0.06
+_LAST_MOVE_S = 0.15
 _CONVINCING_PINGS = 8
 _GRACE_S = 0.005
 _NOISE_S = 0.008
@@ -121,7 +122,12 @@ class Pair:
             return self.review_at_s(sent_s)
         silence_s = patience_s / (8 if is_cancel else 2)
         is_suspect = now_s >= self._heard_s + silence_s or waited_s >= patience_s * 1.5
-        if is_suspect and now_s >= self._asked_s + max(patience_s * 0.75, self._asked_s - sent_s):
+        asked_after_s = self._asked_s - sent_s
+        if asked_after_s < _LAST_MOVE_S:
+            gap_s = min(patience_s * 0.75, _COMPARING_S)
+        else:
+            gap_s = max(patience_s * 0.75, asked_after_s)
+        if is_suspect and now_s >= self._asked_s + gap_s:
             self._first.due_s = self._asked_s = now_s
             if self._second and waited_s >= patience_s * 1.5:
                 self._second.due_s = now_s

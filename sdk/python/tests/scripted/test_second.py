@@ -210,4 +210,6 @@ def test_a_late_message_has_its_gateway_pinged_only_when_its_wait_has_doubled() 
             pair.first_answered(now_s, 1, ails=False)
             pinged_s.append(now_s)
         now_s = again_s
-    assert len(pinged_s) > 2 and all(later >= 2 * it for it, later in itertools.pairwise(pinged_s))
+    early_s, late_s = [it for it in pinged_s if it < 0.15], [it for it in pinged_s if it >= 0.15]
+    assert 1 <= len(early_s) <= 2 and late_s[0] < early_s[-1] + 0.1
+    assert len(late_s) > 2 and all(later >= 2 * it for it, later in itertools.pairwise(late_s))

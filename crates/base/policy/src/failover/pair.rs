@@ -25,6 +25,8 @@ const PINGS_PER_SILENCE: Micros = 4;
 const SPARE_PING_US: Micros = 10_000_000;
 /// The mean time between pings while two gateways are being compared.
 const COMPARING_US: Micros = 60_000;
+/// Outcomes are promised 250 ms after a region is lost, and the takes of a client that moves later than this miss that.
+const LAST_MOVE_US: Micros = 150_000;
 /// This many pings in a row clear a gateway that was beaten, or show that the second is nearer.
 const CONVINCING_PINGS: u8 = 8;
 /// A ping is late once it has taken this much more than it should.
@@ -223,9 +225,11 @@ impl Pair {
         let silence_us = if is_cancel { patience_us / 8 } else { patience_us / 2 };
         let is_suspect = now_us >= self.heard_us + silence_us || waited_us >= patience_us * 3 / 2;
         // When the venue is slow every client asks, and a ping costs a gateway as much as a message does. So a message has it
-        // pinged again only once its wait has doubled.
-        let again_us =
-            |asked_us: Micros| asked_us + asked_us.saturating_sub(sent_us).max(patience_us * 3 / 4);
+        // pinged again only once its wait has doubled, unless a move could still bring its outcome in time.
+        let again_us = |asked_us: Micros| match asked_us.saturating_sub(sent_us) {
+            ..LAST_MOVE_US => asked_us + (patience_us * 3 / 4).min(COMPARING_US),
+            asked_after_us => asked_us + asked_after_us.max(patience_us * 3 / 4),
+        };
         if is_suspect && now_us >= self.asked_us.map_or(0, again_us) {
             (self.first.due_us, self.asked_us) = (now_us, Some(now_us));
             if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
