@@ -11,7 +11,7 @@ batches of ten such links. In the simulator, quiet cancels' calm p99 went from 2
 | option | verdict |
 |---|---|
 | **The connection's own TLS bytes again, in UDP datagrams, merged by their place in the stream** | Kept. Machines see the same streams, so the model check has nothing new to cover. Nothing is encrypted twice, and TCP still does all acknowledging and congestion control |
-| The same copies over a third TCP connection | It stalls for a round trip too, so a second copy on it is of no use |
+| The same copies over a third TCP connection | Built as [a patch](copies-over-tcp.patch) that works only on loopback, and measured below. It stalls for a round trip too, so a second copy on it is of no use |
 | Through a neighbour in the same region | Not built. It adds no bytes between regions. But two regions have two replicas, whose links are both stalled for a quarter of the time at 5%, and every core would have to take duplicates |
 | QUIC, with parity below it | Not built. Parity would cost about half again, where copies double the bytes. But it helps only if the receiver sees what lies beyond a gap, so all data would have to leave TCP, on clean links too. At one packet in 2 ms, a repair would also wait 4 to 10 ms for its parity |
 | Copies as QUIC datagrams | Not built. It adds a second handshake, a second encryption and acknowledgements to the same datagrams, and its own congestion control would slow them for the very loss that they hide. We use quinn's UDP sockets only |
@@ -41,6 +41,29 @@ In the last column, the first five rows leave out the copies that the same nodes
   in the burst. Copies that leave with the write hide that as well.
 - A write that gets no copy leaves a gap, which makes all later copies useless until TCP has passed it. That is why the limit of two windows did harm.
 - One lost packet turns copies on for all of a node's long links. Each would otherwise stall once every five seconds at a low loss, which is enough for the p99.
+
+## On real processes
+
+`scripts/lossy.py` with the `real-*` workloads and the quick profile, on a 32-core machine that other programs shared. Figures are the p99 of all in-share cancels in ms,
+calm and in the burst, and MB between regions. These are all runs of the final code, in no fixed order.
+
+| | before | datagrams | a third TCP connection |
+|---|---|---|---|
+| Clean | 36, 73; 237 | **30, 43; 232** and 40, 84; 222 † | |
+| 0.1% | 77, 288; 241 † | **30, 43; 466** | |
+| 1% | 48, 82; 234 | **36, 53; 497** | 41, 96; 446 |
+| 5% between two regions | 60, 93; 238 † and 58, 91; 228 | **30, 55; 518**, then 158, 113; 467 † and 208, 256; 454 † | 53, 160; 403 † and 123, 1,083; 403 † |
+| 1%, with UDP blocked | | 46, 87; 222 | |
+| 5% on all links | | 1,491, 3,545; 322 † | |
+
+† Other programs disturbed the run, as far as their share of the cores and the load generator's lag show. Most of these exited 1, for late messages. In the last, the
+generator itself ran 0.9 s late and shares were refused, so that row says nothing of the links and must be run again.
+
+The comparison with TCP is therefore weak in the burst. In the calm seconds with 5% between two regions, quiet cancels' p99 was 46 to 62 ms in both of its runs, against 30 to 32
+with datagrams on a quiet machine and 58 with no copies. The column "before" also lacks that day's other changes, such as the rule for capacity.
+
+While copies go, the seven primaries together use 2.36 cores for 2.13, and the fourteen workers 2.6 for 2.35. On clean links only the probes are sent, eight small datagrams a second on each long link.
+A host that is already short of cores gains less: the script's own work grows with the packets, and earlier builds were no quicker in the burst with copies than without.
 
 ## No copies where they would do harm
 

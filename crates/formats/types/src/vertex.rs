@@ -29,7 +29,7 @@ pub struct Vertex {
     pub incarnation: Incarnation,
     /// The author's monotonic clock. Replicas do not wait for each other's rounds.
     pub round: Micros,
-    /// The author's own last vertex, and the newest that it holds from each replica that it hears. Its link to
+    /// The author's own last vertex, and a recent one of each replica that it hears. An anchor's are the newest. Its link to
     /// the leader is the anchor that it votes for.
     pub links: [Link; REPLICAS],
     pub standing: Standing,
