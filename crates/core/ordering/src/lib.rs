@@ -1,7 +1,7 @@
 //! The primary: it orders batch digests, and sees a batch only when it stands in for a worker that has failed.
 //!
 //! Each primary writes a chain of vertices, without waiting for anyone's round. A vertex carries its replica's
-//! receipts, and links to a recent vertex of each other replica. The leader's vertices are anchors, and
+//! receipts, and links to the newest vertex of each other replica. The leader's vertices are anchors, and
 //! `tidewater-dag` works out what each orders. A link to an anchor is a vote, and four commit it. Every primary
 //! counts them for itself.
 //!

@@ -1,9 +1,8 @@
 //! This primary's own chain of vertices: when to write the next, and what it says.
 //!
-//! Each vertex links by digest to its author's last, and to one of each replica that it hears: for the leader the
-//! newest, and for a follower a recent one. It travels as a difference from the one before, and its size is bounded by
-//! the number of workers. The leader sends what is new of an anchor's history with the anchor, and each voter stores the
-//! two together.
+//! Each vertex links by digest to its author's last, and to the newest of each replica that it hears. It
+//! travels as a difference from the one before, and its size is bounded by the number of workers. The leader
+//! sends what is new of an anchor's history with the anchor, and each voter stores the two together.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,8 +37,6 @@ struct News {
 pub(crate) struct Speaker {
     differ: Differ,
     last: Link,
-    /// The links to the other replicas, and when they were taken.
-    links: ([Link; REPLICAS], Micros),
     told: Option<News>,
     /// The last ballot to be sent, on whichever links.
     ballot: Option<Ballot>,
@@ -147,21 +144,12 @@ impl Primary {
         News { ballot, suspects, promising: view.chain.term(), successor }
     }
 
-    fn vertex(&mut self, now_us: Micros, ballot: Ballot) -> Vertex {
+    fn vertex(&self, now_us: Micros, ballot: Ballot) -> Vertex {
         let (view, tip) = (&self.view, self.view.chain.tip());
         let mut links = [Link::default(); REPLICAS];
         let is_first = matches!(&self.role, Role::Leading(leader) if !leader.has_proposed());
         let promises = view.peers.all().filter(|it| is_first && it.term == ballot.term);
         view.peers.present(now_us).chain(promises).for_each(|it| links[it.author.index()] = it.link());
-        // Nothing is ordered by a follower's links, and each new one costs a digest on every link and in the history.
-        match self.speaker.links {
-            (kept, taken_us)
-                if ballot.term.leader != view.me && now_us < taken_us + view.timers.idle_heartbeat_us =>
-            {
-                links = kept
-            }
-            _ => self.speaker.links = (links, now_us),
-        }
         // A link to an anchor of this term is a vote, so none goes further than the vote on the disk.
         links[ballot.term.leader.index()] =
             if ballot.vote.term == ballot.term { view.chain.voted_vertex() } else { Link::default() };

@@ -44,18 +44,6 @@ pub fn written<T: Ord>(drawing: &str, read: impl Fn(&Anchor) -> T) -> Vec<T> {
     Vec::from_iter(in_each_order(drawing, 5, |replica| read(replica.written.as_ref().expect("it leads"))))
 }
 
-/// The vertices that the real primary writes in so long, while all others go on repeating their first.
-pub fn vertices(drawing: &str, span_ms: u64) -> Vec<Vertex> {
-    let drawing = Drawing::read(drawing);
-    let mut replica = Replica::caught_up(&drawing);
-    let mut vertices = Vec::from_iter((0..span_ms).map(|_| {
-        replica.tick();
-        replica.said.clone().expect("it has spoken").1
-    }));
-    vertices.dedup();
-    vertices
-}
-
 fn in_each_order<T: Ord>(drawing: &str, wait_ms: u64, read: impl Fn(&Replica) -> T) -> BTreeSet<T> {
     let drawing = Drawing::read(drawing);
     let outcome = |order| {

@@ -1,6 +1,6 @@
 //! When a replica votes for an anchor. Four votes must imply that four disks hold each of its batches.
 
-use crate::replica::{check, vertices};
+use crate::replica::check;
 
 #[test]
 fn not_for_a_cancel_that_it_lacks() {
@@ -131,14 +131,4 @@ fn for_that_line_once_it_has_them() {
         ",
         "b2, votes b2.3",
     );
-}
-
-#[test]
-fn a_follower_renews_its_links_to_other_followers_once_in_an_idle_heartbeat() {
-    let vertices = vertices("a |\nb |\nc |\nd |\ne |\nf* |\ng |", 96);
-    let changes = |replica: usize| {
-        vertices.windows(2).filter(|it| it[0].links[replica] != it[1].links[replica]).count()
-    };
-    assert!(vertices.len() > 40 && changes(5) == vertices.len() - 1, "{} vertices", vertices.len());
-    assert!((3..=4).contains(&changes(2)), "{} changes", changes(2));
 }
