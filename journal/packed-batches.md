@@ -45,4 +45,5 @@ besides their copies. I did not time the venue with and without it.
 
 Not built. One worker in each far region could pass a large batch on to its neighbours, which would halve what crosses again. But a commit needs those
 neighbours' votes, so each would wait for one more hop, which measures 0.4 to 0.8 ms. If that worker froze, its neighbours would have to fetch, at 8 ms and a round trip, where now
-they lose nothing. And it saves no CPU, since there are still six sends. It is worth building where the links between regions are what binds.
+they lose nothing. And it saves no CPU, since there are still six sends. It is worth building where the links between regions are what binds. It has since been
+[built and measured](once-to-each-region.md).
