@@ -82,6 +82,26 @@ It is not in, because I could not show its gain. In one run with it, 284 MB went
 their copies were answered as in doubt. Other programs used 11 cores then, and 18 in the run without it, whose cancels took 400 ms even at the median. So the two say nothing of each other.
 Try it again on a quiet machine, now that heavy batches wait at their authors: the third region may no longer fall behind at all.
 
+### Look-ups, with single cancels
+
+Once heavy batches waited at their authors, I played makers that send single cancels, in the simulator. [A patch](gateway-switches.patch) to 6f617e8b has the story and both changes below.
+
+With 1% loss and Reno, and 300,000 cancels in 200 ms, gateways did not hop. They moved 19 times in 5 s, and looked up 10,000 keys. Quiet cancels' p99 was at most 77 ms. But 44,000 of the makers' 396,000 copies were
+answered as in doubt. The simulator did not show the hopping just before that change either, so **this does not show that it has ended on real processes**, which I did not run.
+
+Capped links do show it. These are the means of three seeds, with 40,000 cancels a second for 4 s on links of 15 Mbit/s:
+
+| | moves | keys looked up | MB between sites | makers' copies in doubt |
+|---|---|---|---|---|
+| As it was | 84 | 493,000 | 164 | 61,000 |
+| **Look-ups go only where the link has room** | 75 | 250,000 | 139 | 56,000 |
+| A gateway that has just moved is twice as patient with its next executor | 72 | 390,000 | 158 | 59,000 |
+| Both | 67 | 232,000 | 143 | 56,000 |
+
+The first is in. The second adds little to it, and could slow a real failover. On links of 30 Mbit/s neither changed the bytes by over 5%.
+
+Neither ends the collapse. I had guessed that look-ups were its cause, but blocks fall to one or two a second at once, while look-ups are still few. At 10 Mbit/s the largest flow was the primaries' vertices.
+
 ## Options that were not built
 
 | option | why not |
