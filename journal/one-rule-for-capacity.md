@@ -146,7 +146,7 @@ between those runs, and I have not told them apart. Heavy batches may now give w
 
 ## What is left
 
-First, run `real-links-100` with each of those three changes alone. `saturated`, `overrun`, `real-loss-5` and the disks' workloads have not been run on this rule, and no `capacity_floor` has been measured.
+First, run `real-links-100` with each of those three changes alone. `tenfold`, `saturated`, `overrun`, `real-loss-5` and the disks' workloads have not been run on this rule, and no `capacity_floor` has been measured.
 
 1. **The first 50 ms of a burst on capped links.** Round trips show a queue only after a round trip and TCP's smoothing. By then 250 KB are in each socket,
    where the link holds 70. The age of the oldest unacknowledged byte on a link within the region would show it after 10 ms. A stalled neighbour looks the same, though, and would slow a burst on good links.
