@@ -25,6 +25,9 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | A seal says for how long makers could not cancel | [outage-in-the-seal](outage-in-the-seal.md) |
 | The operator names the venue's history, and nodes no longer guess it | [planned-forced-starts](planned-forced-starts.md) |
 | One rule keeps fetches and resends off links that are behind | [slow-links](slow-links.md) |
+| Sending a lossy link's bytes twice | [redundant-packets](redundant-packets.md) |
+| What primaries send between regions | [primaries-bytes](primaries-bytes.md) |
+| Sending a batch to each region once, which was not kept | [once-to-each-region](once-to-each-region.md) |
 | Where an executor gets its batches | [sources-of-batches](sources-of-batches.md) |
 
 ## Admission and overload
@@ -100,6 +103,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | Showing a fine tick in a larger unit | [coin-units](coin-units.md) |
 | How a client skips what a later release adds | [skipping-what-is-unknown](skipping-what-is-unknown.md) |
 | What each interface costs | [speed-of-the-interfaces](speed-of-the-interfaces.md) |
+| The TypeScript SDK, and one set of fault scenarios for three SDKs | [three-sdks](three-sdks.md) |
+| How the trading screen is served, authorised and kept true | [trading-screen](trading-screen.md) |
 
 ## Storage and operations
 
@@ -154,6 +159,12 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | Tuning the executor | [real-traffic](real-traffic.md), [executor-costs](executor-costs.md) |
 | Keeping the seal short | [short-seals](short-seals.md) |
 | Running plain orders and cancels from their bytes | [the-lean-path](the-lean-path.md) |
+| One path through a commit, in its place | [one-direct-path](one-direct-path.md) |
+| Quotes that touch no position | [unnetted-orders](unnetted-orders.md) |
+| Flat tables, and how a snapshot copies them | [flat-tables](flat-tables.md) |
+| The executor beside 0.5.0's, and its roofline | [the-executor-against-the-release](the-executor-against-the-release.md) |
+| Workers index a peer's heavy batch only when they need it | [unindexed-batches](unindexed-batches.md) |
+| How a gateway shares its time | [a-gateways-turn](a-gateways-turn.md) |
 | A message's cost and delay outside the engine | [outside-the-engine](outside-the-engine.md) |
 | Compressing batches | [packed-batches](packed-batches.md) |
 | Several threads for the engine, with no change of rules | [a-table-to-a-thread](a-table-to-a-thread.md) |
@@ -175,6 +186,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | Testing on links that lose packets or carry only so much | [lossy-links](lossy-links.md) |
 | Why `bench` took a minute over its verdict | [quicker-verdicts](quicker-verdicts.md) |
 | Tests that became weaker with rules 6, and how to restore them | [tests-changed-for-rules-6](tests-changed-for-rules-6.md) |
+| An independent reading of the changes since | [second-reading-of-rules-6](second-reading-of-rules-6.md) |
+| Four simulator tests that new timing broke | [tests-that-timing-moved](tests-that-timing-moved.md) |
 | Running the tests in minutes | [quick-tests](quick-tests.md) |
 | Checking promises from outside, at full load | [checker](checker.md) |
 | Generating load without distorting it | [load-generator](load-generator.md) |
