@@ -21,7 +21,12 @@ One seed on clean links. The bytes include 78 of headers for each message, and n
 | Both | 5.5 | 11,900 | 21.3 | 26.0, 26.1 |
 | Both, and followers vote every second anchor | 4.1 | 7,500 | 23.1 | 28.0, 28.1 |
 
-Only the first is in. It needs no new message, and nothing is ordered by those links. It also makes the stored history smaller.
+None is in. The first needs no new message, nothing is ordered by those links, and it makes the stored history smaller. It was taken out again, and is
+[a patch](recent-links.patch), because `a_lasting_flood_with_reno_is_no_collapse` failed with it: 2 s after the flood, quiet cancels' p99 was 409 ms.
+
+That is probably chance, and the test now passes by chance too. Over seeds 0 to 5 that p99 was 409, 63, 45, 65, 51 and 49 ms with the change, and 49, 52, 48, 85, 52
+and 61 without. The limit is about 72, so one seed in six fails either way. In the bad run, gateways moved between workers a dozen times after the flood, some to
+far ones, until one worker's links were full. Mend that, and then apply the patch.
 
 The second is [a patch](fewer-late-votes.patch). Its two tests have never been compiled, and it has not met the simulator's faults. It saves 5% of all bytes between
 regions for up to 0.8 ms of the p99, and gives up the sixth and seventh votes, which stand in at once when two others stall. I had expected it to cost nothing,
