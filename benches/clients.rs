@@ -32,6 +32,7 @@ const CANCELS: usize = 1_000_000;
 const BATCHES: [usize; 2] = [1, MAX_CANCELS];
 /// Cancels in flight, where no SDK has a window of its own.
 const WINDOW: usize = 4_096;
+const QUOTED: &str = r#""type":"quoted""#;
 const CPU_ROW: &str = "gateways' CPU for each of those";
 
 const PYTHON: &[&str] = &["../../target/clients/sdk/bin/python", "-B", "benches/timing.py"];
@@ -69,6 +70,23 @@ impl Table {
         }
         times.sort();
         self.record(name, times[repeats / 2].as_secs_f64() * 1e3, "ms");
+    }
+
+    /// Bob's, outside alice's orders. Each moves every price. `send` says whether it was taken.
+    async fn mass_quotes(&mut self, mut send: impl AsyncFnMut(Ladder) -> bool) {
+        for slots in [1, MAX_SLOTS] {
+            let mut round = 0;
+            let quote = async || {
+                round += 1;
+                let away = (0..slots as u32).map(|slot| 600 + slot + round % 2 * 100);
+                let bids = away.clone().map(|away| (Price(MARK - away), Size(1))).collect();
+                let asks = away.map(|away| (Price(MARK + away), Size(1))).collect();
+                assert!(
+                    send(Ladder { account: BOB, market: MarketId(0), bids, asks, cancels_only: false }).await
+                );
+            };
+            self.latency(&format!("a mass quote of {} orders", 2 * slots), 200, quote).await;
+        }
     }
 
     async fn rate(&mut self, venue: &Venue, batch: usize, work: impl Future) {
@@ -128,12 +146,14 @@ async fn main() {
     }
 }
 
-/// A mass quote of bob's, outside alice's orders. Each round's moves every price.
-fn ladder(slots: usize, round: u32) -> Action {
-    let away = (0..slots as u32).map(|slot| 600 + slot + round % 2 * 100);
-    let bids = away.clone().map(|away| (Price(MARK - away), Size(1))).collect();
-    let asks = away.map(|away| (Price(MARK + away), Size(1))).collect();
-    Action::Quote(Box::new(Ladder { account: BOB, market: MarketId(0), bids, asks, cancels_only: false }))
+fn quote_in_json(ladder: Ladder) -> Value {
+    let side = |quotes: Vec<(Price, Size)>| {
+        Vec::from_iter(
+            quotes.iter().map(|(price, _)| json!({ "price": price.0.to_string(), "size": "0.001" })),
+        )
+    };
+    let ladder = json!({ "account": BOB.0, "market": "BTC-PERP", "bids": side(ladder.bids), "asks": side(ladder.asks) });
+    json!({ "type": "quote", "ladder": ladder })
 }
 
 async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (u64, u64)) {
@@ -144,15 +164,10 @@ async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (
     };
     table.latency("one cancel", 200, async || _ = alice.execute(cancel(1)).await.unwrap()).await;
     let bob = venue.login("bob", 0).await;
-    for slots in [1, MAX_SLOTS] {
-        let mut round = 0;
-        let quote = async || {
-            round += 1;
-            let effect = bob.execute(ladder(slots, round)).await.unwrap().effect;
-            assert!(matches!(effect, Effect::Quoted { .. }), "{effect:?}");
-        };
-        table.latency(&format!("a mass quote of {} orders", 2 * slots), 200, quote).await;
-    }
+    let quote = async |ladder| {
+        matches!(bob.execute(Action::Quote(Box::new(ladder))).await.unwrap().effect, Effect::Quoted { .. })
+    };
+    table.mass_quotes(quote).await;
     for batch in BATCHES {
         let all = alice.execute_all((0..CANCELS / batch).map(|_| cancel(batch)));
         table.rate(venue, batch, async { assert!(all.await.iter().all(Result::is_ok)) }).await;
@@ -208,6 +223,13 @@ async fn cancel_over(socket: &mut WebSocket, sender: u32, count: usize, batch: u
 async fn websocket(table: &mut Table, venue: &Venue, sender: u32, (first, last): (u64, u64)) {
     let socket = &mut WebSocket::login(venue, "alice").await;
     table.latency("one cancel", 200, async || cancel_over(socket, sender, 1, 1).await).await;
+    let bob = &mut WebSocket::login(venue, "bob").await;
+    let quote = async |ladder| {
+        let action = quote_in_json(ladder);
+        let submit = json!({ "type": "submit", "id": 1, "sender": bob.sender, "key": fresh_key().to_string(), "action": action });
+        bob.call(submit).await.to_string().contains(QUOTED)
+    };
+    table.mass_quotes(quote).await;
     for batch in BATCHES {
         table.rate(venue, batch, cancel_over(socket, sender, CANCELS / batch, batch)).await;
     }
@@ -257,6 +279,12 @@ async fn http(table: &mut Table, venue: &Venue, sender: u32) {
     };
     let http = &mut Http::login(venue, "alice").await;
     table.latency("one cancel", 200, async || cancel(http, 1, 1).await).await;
+    let bob = &mut Http::login(venue, "bob").await;
+    let quote = async |ladder| {
+        let submit = json!({ "key": fresh_key().to_string(), "action": quote_in_json(ladder) });
+        bob.post("/v1/actions", submit).await.1.to_string().contains(QUOTED)
+    };
+    table.mass_quotes(quote).await;
     for batch in BATCHES {
         let connections = join_all((0..http_connections(batch)).map(|_| Http::login(venue, "alice"))).await;
         let share = CANCELS.div_ceil(batch * connections.len());

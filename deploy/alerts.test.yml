@@ -263,3 +263,24 @@ tests:
     promql_expr_test:
       - { eval_time: 5m, expr: 'count(ALERTS{alertname="SlowGateway", alertstate="firing"})' }
       - { eval_time: 8m, expr: 'count(ALERTS{alertname="SlowGateway", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_loop_stalled_seconds_total{node="gateway-0"}', values: 0+1x10 20+10x10 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="NodeStalls", alertstate="firing"})' }
+      - { eval_time: 19m, expr: 'count(ALERTS{alertname="NodeStalls", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_disk_sync_seconds_sum{node="worker-0-0"}', values: 0+1x10 25+15x10 }
+      - { series: 'tidewater_disk_sync_seconds_count{node="worker-0-0"}', values: 0+1000x21 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="SlowDisk", alertstate="firing"})' }
+      - { eval_time: 19m, expr: 'count(ALERTS{alertname="SlowDisk", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_link_packets_total{node="primary-0", peer="primary-1"}', values: 0+10000x21 }
+      - { series: 'tidewater_link_resent_packets_total{node="primary-0", peer="primary-1"}', values: 0+100x10 1200+200x10 }
+      - { series: 'tidewater_link_duplicate_packets_total{node="primary-0", peer="primary-1"}', values: 0+99x21 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="LossyLink", alertstate="firing"})' }
+      - { eval_time: 19m, expr: 'count(ALERTS{alertname="LossyLink", alertstate="firing"})', exp_samples: [value: 1] }

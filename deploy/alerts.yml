@@ -215,6 +215,29 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has no room left for a burst."
 
+      - alert: NodeStalls
+        expr: rate(tidewater_loop_stalled_seconds_total[2m]) > 0.04
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} keeps standing still. Its host may be short of CPU or memory."
+
+      - alert: SlowDisk
+        expr: rate(tidewater_disk_sync_seconds_sum[2m]) / rate(tidewater_disk_sync_seconds_count[2m]) > 0.005
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The syncs of {{ $labels.node }} take {{ $value | humanizeDuration }} on average."
+
+      - alert: LossyLink
+        expr: >
+          max by (node) ((rate(tidewater_link_resent_packets_total[2m]) - rate(tidewater_link_duplicate_packets_total[2m]))
+            / (rate(tidewater_link_packets_total[2m]) > 5)) > 0.005
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A link of {{ $labels.node }} loses {{ $value | humanizePercentage }} of its packets. `tidewater status` names it."
+
       - alert: GatewayExceededAuthority
         expr: sum(increase(tidewater_authority_violations_total[10m])) > 0
         labels: { severity: page }

@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and what went wrong.
 Entries describe the build of their day, in its words. [The manual](../README.md#documentation) describes today's.
+Older entries say *stake* for an order group, *bag* for a slot set, *courier* for the I/O thread, *gait* for a stall report, and *twin* for a duplicate or a second engine.
 
 Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0e7f5e17, and 0.5.0 is ea6f509f.
 
@@ -11,10 +12,14 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 
 | decision | entry |
 |---|---|
+| Telling a full link from a busy host | [a-queue-or-a-busy-host](a-queue-or-a-busy-host.md) |
+| A preferred region for the leader | [leader-region](leader-region.md) |
 | How batches are proved, and what a vote rests on | [certified-dag](certified-dag.md) |
 | One lasting leader, and no lock-step rounds | [anchors-and-rounds](anchors-and-rounds.md) |
 | Whether to do without a leader | [leaderless](leaderless.md) |
 | Proposing a cancel before it is certified | [stranded-batches](stranded-batches.md) |
+| Proposing orders before their receipts | [early-orders](early-orders.md) |
+| How long a block lasts, and what hundreds of gateways cost a take | [even-blocks](even-blocks.md) |
 | How many syncs a cancel waits for | [one-sync](one-sync.md) |
 | How soon a leader is replaced | [takeovers](takeovers.md) |
 | What timers do when everything is slow | [slow-everywhere](slow-everywhere.md) |
@@ -26,6 +31,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | The operator names the venue's history, and nodes no longer guess it | [planned-forced-starts](planned-forced-starts.md) |
 | One rule keeps fetches and resends off links that are behind | [slow-links](slow-links.md) |
 | Sending a lossy link's bytes twice | [redundant-packets](redundant-packets.md) |
+| Lost packets between separate machines, and delays that are no queue | [loss-on-separate-machines](loss-on-separate-machines.md) |
 | What primaries send between regions | [primaries-bytes](primaries-bytes.md) |
 | Sending a batch to each region once, which was not kept | [once-to-each-region](once-to-each-region.md) |
 | Where an executor gets its batches | [sources-of-batches](sources-of-batches.md) |
@@ -34,6 +40,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 
 | decision | entry |
 |---|---|
+| Telling a stall from an overload | [the-load-that-was-carried](the-load-that-was-carried.md) |
+| A flood of takes let quotes exceed the capacity | [room-in-a-flood](room-in-a-flood.md) |
 | One rule for capacity, with links and disks | [one-rule-for-capacity](one-rule-for-capacity.md) |
 | How workers find each holder's share | [admission-control](admission-control.md) |
 | The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
@@ -44,6 +52,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | How the engine refuses one copy | [refusing-one-attempt](refusing-one-attempt.md) |
 | Workers only thin a flood | [workers-forecast](workers-forecast.md) |
 | An overload's first second | [the-first-second](the-first-second.md) |
+| Quiet senders in a burst or a flood | [quiet-senders-in-a-flood](quiet-senders-in-a-flood.md) |
 | What still breaks fairness: the rule, or the machines | [rule-or-speed](rule-or-speed.md) |
 | Quiet holders have no rows | [quiet-holders](quiet-holders.md) |
 | A copy is one hedged request | [one-hedged-request](one-hedged-request.md) |
@@ -76,6 +85,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | The median of several oracles | [several-oracles](several-oracles.md) |
 | The mark moves as far as most of all oracles agree | [one-rule-for-the-mark](one-rule-for-the-mark.md) |
 | What a stale market holds back | [stale-positions](stale-positions.md) |
+| Budgets on grants: what is counted, and where it is checked | [budgets](budgets.md) |
 | Whether liquidation waits for a slip, or keeps up with a slide | [slip-or-slide](slip-or-slide.md) |
 | Who owns the engine's state, and what the asserts cost | [engine-seams](engine-seams.md) |
 | Stopping on an overflow | [overflow-checks](overflow-checks.md) |
@@ -87,6 +97,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | How a read sees every confirmed write | [read-index](read-index.md) |
 | Cancelling a chain of replaces | [a-chains-cancel](a-chains-cancel.md) |
 | When to leave a peer | [gateway-failover](gateway-failover.md) |
+| Telling a slow venue from a dead route | [slow-or-dead](slow-or-dead.md) |
+| A client keeps the gateway that it turns from | [keeping-the-spare](keeping-the-spare.md) |
 | Orders after a region is lost | [lost-region](lost-region.md) |
 | How long to wait for a slow gateway | [slow-gateways](slow-gateways.md) |
 | What a gateway does with more clients than it can serve | [swamped-gateways](swamped-gateways.md) |
@@ -105,17 +117,22 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | What each interface costs | [speed-of-the-interfaces](speed-of-the-interfaces.md) |
 | The TypeScript SDK, and one set of fault scenarios for three SDKs | [three-sdks](three-sdks.md) |
 | How the trading screen is served, authorised and kept true | [trading-screen](trading-screen.md) |
+| How an AI agent's order runs once through MCP | [mcp](mcp.md) |
 
 ## Storage and operations
 
 | decision | entry |
 |---|---|
+| Changing a running venue with one command | [apply](apply.md) |
+| Naming what is slow | [naming-what-is-slow](naming-what-is-slow.md) |
+| A program that sends prices | [the-price-feeder](the-price-feeder.md) |
 | Keeping every block, and indexing it | [the-archive](the-archive.md) |
 | The archive on a thread of its own, the last second, and slow transfers | [the-archivist](the-archivist.md) |
 | Reading the past at any load | [cheaper-history](cheaper-history.md) |
 | History in the store, with disks as caches | [history-in-the-store](history-in-the-store.md) |
 | Two indexers under load, in place of seven | [two-indexers](two-indexers.md) |
 | Writing history on the disk that the logs need | [history-on-a-shared-disk](history-on-a-shared-disk.md) |
+| Snapshots on a queue of their own, and why `peak-hour` reached no verdict | [snapshots-and-the-archive](snapshots-and-the-archive.md) |
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |
 | Telling two histories of one epoch apart | [rival-histories](rival-histories.md) |
@@ -143,6 +160,11 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 
 | decision | entry |
 |---|---|
+| **Where the time goes**, on separate machines | [where-the-time-goes](where-the-time-goes.md) |
+| Where the big burst's time goes | [where-the-burst-goes](where-the-burst-goes.md) |
+| Where the peak hour's time goes | [where-the-peak-hour-goes](where-the-peak-hour-goes.md) |
+| Prefetches that the processor drops | [dropped-prefetches](dropped-prefetches.md) |
+| The longest commits | [long-commits](long-commits.md) |
 | What later builds are measured against | [baseline](baseline.md) |
 | Where a cancel's tail latency goes | [the-tail-in-the-burst](the-tail-in-the-burst.md) |
 | Why the burst was slow on virtual machines | [the-burst-on-small-machines](the-burst-on-small-machines.md) |
@@ -163,6 +185,9 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | Quotes that touch no position | [unnetted-orders](unnetted-orders.md) |
 | Flat tables, and how a snapshot copies them | [flat-tables](flat-tables.md) |
 | The executor beside 0.5.0's, and its roofline | [the-executor-against-the-release](the-executor-against-the-release.md) |
+| A burst's cancels in short loops, and why no work left the executor's thread | [bursts-in-short-loops](bursts-in-short-loops.md) |
+| A pace of 1 ms while there are cores to spare | [quick-pace](quick-pace.md) |
+| Where the cores go in `peak-hour`, and a cheaper generator | [cores-at-the-peak](cores-at-the-peak.md) |
 | Workers index a peer's heavy batch only when they need it | [unindexed-batches](unindexed-batches.md) |
 | How a gateway shares its time | [a-gateways-turn](a-gateways-turn.md) |
 | A message's cost and delay outside the engine | [outside-the-engine](outside-the-engine.md) |
@@ -181,12 +206,15 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 
 | decision | entry |
 |---|---|
+| The independent check of 0.6.0 | [the-check-of-0.6.0](the-check-of-0.6.0.md) |
+| A read that was answered with no quorum | [a-pause-that-had-not-begun](a-pause-that-had-not-begun.md) |
 | The simulator's design, and what it found | [simulator](simulator.md) |
 | Judging the engine by the released one | [differential-test](differential-test.md) |
 | Testing on links that lose packets or carry only so much | [lossy-links](lossy-links.md) |
 | Why `bench` took a minute over its verdict | [quicker-verdicts](quicker-verdicts.md) |
 | Tests that became weaker with rules 6, and how to restore them | [tests-changed-for-rules-6](tests-changed-for-rules-6.md) |
 | An independent reading of the changes since | [second-reading-of-rules-6](second-reading-of-rules-6.md) |
+| An independent test of budgets, early orders and the last fixes | [independent-test-of-budgets](independent-test-of-budgets.md) |
 | Four simulator tests that new timing broke | [tests-that-timing-moved](tests-that-timing-moved.md) |
 | Running the tests in minutes | [quick-tests](quick-tests.md) |
 | Checking promises from outside, at full load | [checker](checker.md) |

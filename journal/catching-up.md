@@ -50,6 +50,26 @@ Nothing was changed for these, so the earlier failures of the first two, one run
   has over 5%. Its snapshot is up to 3 s old, or 6 s with two replicas wiped. Clients are all back only 2 to 5 s later, since each connection needs a handshake
   and each sender a signature. Workers and gateways touch their reserves of memory in the middle of that, on seven cores for 0.8 s.
 
+## Where a cold start's time goes
+
+These are from the nodes' logs in one run each, in ms from the start of the processes. `stalled` allows 250.
+
+| | all seven were killed | four were killed |
+|---|---|---|
+| The last primary has read its log and is linked | 112 | 150 |
+| A candidate stands | 121 | 207 |
+| It leads | 172 | 280 |
+| Four have caught up | 214 | 314 |
+| An executor has replayed its log | About 500 | The three that ran had nothing to replay |
+| The first block reaches a client | 650 | 335 |
+
+From the last link to the block, the protocol takes five round trips, one after another: to be heard, to promise, to repeat the promise, and two commits. With syncs that is
+about 185 ms, and a vote's safety rests on all but the last. That leaves 65 ms for the slowest of seven processes to start, which took 50 to 150. So neither case can be
+mended by tuning, and with all seven killed the snapshot's load and the replay come on top.
+
+One wait was needless. Replicas that ran on dialled those that had died only every 100 to 200 ms. While the host refuses the connection, they now dial every 10 to 20 ms.
+The second column has that change. The one earlier run that I can compare it with took 386 ms.
+
 ## What shows that the venue stays open
 
 | claim | holds | in the simulator | on real processes |

@@ -1,6 +1,6 @@
 # Hundreds of gateways, and replicas with cores of their own
 
-[scale.md](../docs/scale.md) has the last build's figures. Pairs are p50 / p99 in ms, each from one run. The floor is the
+[The last section](#the-last-builds-figures) has the last build's figures. Pairs are p50 / p99 in ms, each from one run. The floor is the
 program that it calls the reference.
 
 ## The questions
@@ -141,3 +141,58 @@ earlier builds since 0.1.0, and so are the runs with loss and `sustained` above.
 | 300 ms added to every replica | Blocks came up to 2.5 s apart, and a cancel's median was 3 to 5 s. It broke `late`, `wrongly_throttled`, `unfair` and `stalled` |
 | All seven replicas lose power, twice | Trading resumed both times, after a gap of at most 2 s |
 | `record` on 12 machines: 30 minutes with a heavy minute, and kills of a region, a replica and the store | Every archive replayed 194 million messages to the live hashes, and each balance equalled its ledger. The heavy minute broke `late`, `wrongly_throttled` and `stalled` |
+
+## The last build's figures
+
+Commit 327803b3. Each pair is one run's p50/p99 of in-share cancels, in the bursts if there are any.
+
+### 38 machines
+
+Seven replicas have 8 cores each, and 14 gateways have 2. Settings are the defaults.
+
+| workload | the venue | the reference | promises broken |
+|---|---|---|---|
+| `signal-burst` | 43/91, 52/104, 48/106 | 35/94, 32/77, 30/87 | None |
+| `big-burst` | 224/466 | 100/198 | `late` |
+| `peak-hour`, for 15 s: all 800,000 a second ran | 77/155 | | `late` |
+| `sustained`, for 12 s: 1.5 million a second for 2 s, then 230,000 to 740,000 from the fourth | 82/293 | 30/68, with all | `late`, `wrongly_throttled`, `unfair`, `stalled` |
+| `signal-burst` with 1,500-byte packets, on an earlier build | 62/140 | 38/249 | `late` |
+
+The executor's thread limits the steady loads. It is 85% busy, a worker's 50% and a gateway's under 45%.
+
+### 500 machines
+
+Each replica has two workers on machines of 4 cores. There are 408 gateways of one core and six relays of 4, and `pace_us`
+is 4,000. In all but the last row, 9,000 subscribers each follow a book and its trades.
+
+| `signal-burst` | cancels | books' age in the burst | promises broken |
+|---|---|---|---|
+| The reference | 31/70 | | |
+| As it is | 60/94 | 100/381 | None |
+| At the default pace | 59/100 | 92/321 | 15 `late`, of 3.4 million |
+| With 18 relays, in two levels | 91/222 | 164/633 | 260 `late` |
+| With 816 gateways, two to a core | 86/174 | 191/507 | 14 `late` |
+| At a capacity of 400,000. Only makers were throttled | 55/107 | 99/251 | 4 `late` |
+| One worker lags by 2 s, and another freezes | 65/161 | 153/438 | 12 `late` |
+| The largest region is killed at a peak | 93/264 | 127/526 | `slow_failover` |
+| With 100,000 connections | 60/97 | | 14 `late` |
+
+In the last run 85,000 connections logged in again within 3 s, while the others' p99 stayed under 100. A trader's queries had
+a p99 of at most 77 in every run's bursts.
+
+### Sizing
+
+Every seal waits for the slowest gateway, so add gateways only as connections need them. In `signal-burst`:
+
+| gateways | median gap between blocks | a quiet take, p50/p99 |
+|---|---|---|
+| 14 | 42 | 77/139 |
+| 408 | 60 | 110/191 |
+| 816 | 83 | 154/293 |
+
+| node | cores | memory used | notes |
+|---|---|---|---|
+| Replica with one worker | 8 | 0.9 GB, and 3.7 in `peak-hour` | Choose fast cores over many |
+| Worker on its own machine | 4 | 0.2 GB | A third busy with 816 gateways |
+| Gateway | 2 | 0.3 to 0.5 GB | One core serves quiet senders, but a maker can make it [slow](../docs/failover.md#a-slow-gateway) |
+| Relay | 4 | 0.4 GB | Two in each region fed 816 gateways. More form a second level, which delays books |

@@ -146,6 +146,8 @@ between those runs, and I have not told them apart. Heavy batches may now give w
 
 ## What is left
 
+[A later entry](quiet-senders-in-a-flood.md) has this rule's first runs on the workloads, and takes some of these up.
+
 First, run `real-links-100` with each of those three changes alone. `tenfold`, `saturated`, `overrun`, `real-loss-5` and the disks' workloads have not been run on this rule, and no `capacity_floor` has been measured.
 
 1. **The first 50 ms of a burst on capped links.** Round trips show a queue only after a round trip and TCP's smoothing. By then 250 KB are in each socket,

@@ -87,7 +87,25 @@ Failover had given each of Python's messages a timer again. These are µs of its
 
 Its rate there rose from 12,700 to 24,000. The old code was not timed on the idle host.
 
+## Mass quotes
+
+Commit fd7f2a17, in a `quick` build, in one run on 32 idle EPYC cores of a slower host. Times are in ms. The run was stopped before TypeScript's column, and Hyperliquid's was not asked for.
+
+| | Rust | WebSocket | HTTP | Python |
+|---|---|---|---|---|
+| One cancel | 4.2 | 4.4 | 4.2 | 3.3 |
+| A mass quote of 2 orders; of 64 | 4.1; 4.1 | 4.4; 4.6 | 4.3; 4.6 | 3.6; 3.9 |
+| A million cancels, one to a message, a second | 112,000 | 183,000 | 41,000 | 23,000 |
+| The same, 200 to a message | 1,027,000 | 562,000 | 631,000 | 268,000 |
+| A book of 1 level; of 1,000 | 0.7; 0.7 | 0.7; 1.7 | 0.8; 1.9 | 0.9; 2.0 |
+| 20,000 open orders | 78 | 106 | 112 | 125 |
+| A feed of 20,000 orders | 6 | 79 | | 139 |
+
+A mass quote costs no more than a cancel through any of them. Nothing was changed.
+
 ## Left
+
+Open orders are slow through every interface, and the engine reads all of a sender's orders on the account to find each page of 1,000.
 
 A JSON feed costs about 2.7 µs a record, writing and reading together, ten times the binary one. Each decimal
 and symbol is a `String`, and serde buffers tagged objects when it reads them.

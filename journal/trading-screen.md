@@ -74,6 +74,24 @@ An independent test, by a model that had not written the screen, found more:
 was overloaded, and its cancels had a p99 of 1.5 s. The page drew 1,213 frames in 20.2 s, with a median gap of 17 ms, a p99 of 22 ms and at
 most 35 ms. No account was open. A test covers one with up to 1,500 orders, but counts elements and does not time them.
 
+The benchmark later gained an open account, with the tab of agents showing. With 37% of the host's time stolen, the page drew 1,117 frames in 20.0 s, with a p99 of
+44 ms, and its thread worked for 10.2 s of 28.1. At a quarter of the speed and with 48% stolen it drew 304 frames in 19.7 s, so it has little to spare on a slow phone.
+
+Two changes were tried against a small venue that sent about 1,000 takes a second to one market, twice each. The page's thread was busy for 31 and 36% of the time.
+Drawing all panels on one beat gave 28 and 27%. Reusing the rows of the list of trades as well gave 29 and 24%. Neither was kept, since the gain is little more than the
+noise, and under half of the time is in scripts.
+
+## Agents
+
+The browser's supervisor key can read every grant and revoke an agent, so stopping one needs no owner's key. Granting, and lifting a breach, widen what can be lost, so they
+need it. So does narrowing, since the venue knows only a grant that replaces the last. That is also why a form holds every term, and closes if the grant changes
+meanwhile: an independent test found it writing old, wider limits back.
+
+A form can show the command instead of reading the key's file. A symbol may hold any character, so the command quotes it, and a test runs that command in a shell.
+
+The first layout was checked at 360 and 1,440 pixels. In between, an agent's terms shrank to a word a line under its buttons. A breach also showed only for as long as
+its notice, and is now marked on the tab, at the cost of one more query every 5 s.
+
 ## A race in the demo's oracle
 
 On a busy machine, two of the screen's tests waited for ever for a mark that they had set. The page was right. The demo's oracle makes a key,

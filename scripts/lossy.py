@@ -63,6 +63,7 @@ class Node:
 @dataclass
 class Count:
     packets: int = 0
+    size: int = 0
     lost: int = 0
     overflowed: int = 0
 
@@ -172,6 +173,7 @@ def judge(lines: list[str], nodes: list[Node], conditions: Conditions) -> list[s
         kind = "-".join(sorted(it.name.partition("-")[0] for it in (one, other)))
         count = counts[kind, "UDP" if is_datagram else "TCP", conditions.loss(one.region, other.region)]
         count.packets += packets
+        count.size += size
         count.lost += lost
         count.overflowed += overflowed
         inside_bytes += size * (one.region == other.region)
@@ -182,7 +184,8 @@ def judge(lines: list[str], nodes: list[Node], conditions: Conditions) -> list[s
     problems = [f"no packet of a {kind} link was seen" for kind in sorted(EXPECTED_KINDS - seen)]
     for (kind, protocol, loss), count in sorted(counts.items()):
         what = f"{kind} over {protocol} lost {count.lost:,} of {count.packets:,} packets"
-        print(f"lossy: {what} ({count.lost / count.packets:.2%}), and {count.overflowed:,} at caps", file=sys.stderr)
+        rest = f"and {count.overflowed:,} at caps. They had {count.size / 1e6:.0f} MB"
+        print(f"lossy: {what} ({count.lost / count.packets:.2%}), {rest}", file=sys.stderr)
         if abs(count.lost - loss * count.packets) > 5 * math.sqrt(loss * count.packets) + 1:
             problems.append(f"{what}, where {loss:.2%} was asked for")
     traffic = f"{across_bytes / 1e6:.0f} MB went between regions, and {inside_bytes / 1e6:.0f} between replicas of one"

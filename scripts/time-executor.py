@@ -97,17 +97,18 @@ def take_turns(row: str, options: argparse.Namespace, traffic: str) -> list[Figu
     children: list[subprocess.Popen[str]] = []
     # The checkout starts first, since it makes the commits.
     other = (options.against, options.rules) if options.against else (BUILT / "release", RELEASES_RULES)
-    for program, rules in ((BUILT / "checkout", options.rules), other):
+    own = (BUILT / "checkout", options.rules)
+    for (program, rules), played in ((own, row), (own, options.against_row) if options.against_row else (other, row)):
         # An earlier build may have helper threads.
         settings = {"RULES": str(rules), "THREADS": "1", "TRAFFIC": traffic, "TURNS": "1"}
         settings |= {} if options.seed is None else {"SEED": str(options.seed)}
         environment = os.environ | settings | {"MIMALLOC_PURGE_DELAY": "-1"}
         child = subprocess.Popen(
-            [program, row], env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            [program, played], env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         children.insert(0, child)
         if not until_waiting(child)[1]:
-            sys.exit(f"{program} could not set {row} up")
+            sys.exit(f"{program} could not set {played} up")
     share_a_core([child.pid for child in children])
     reports, is_running = ["", ""], [True, True]
     while any(is_running):
@@ -131,6 +132,7 @@ def main() -> int:
     parser.add_argument(
         "--against", type=Path, help="a copy of an earlier target/time-executor/checkout, in the release's place"
     )
+    parser.add_argument("--against-row", help="a row that the checkout plays in the release's place, to cost a feature")
     parser.add_argument("--seed", type=int, help="in place of each workload's own")
     parser.add_argument("--traffic", help="a folder that keeps the commits for later runs, whatever their seed")
     parser.add_argument("--runs", type=int, default=3)
@@ -138,7 +140,7 @@ def main() -> int:
     if not options.no_build:
         BUILT.mkdir(parents=True, exist_ok=True)
         build(ROOT, options.profile, BUILT / "checkout")
-        if not options.against:
+        if not options.against and not options.against_row:
             build_release()
     differs = False
     for row in options.rows:
@@ -153,7 +155,8 @@ def main() -> int:
                     f"({old.longest_cpu_ms} -> {new.longest_cpu_ms} of CPU)",
                     flush=True,
                 )
-                if (options.against or options.rules == RELEASES_RULES) and old.last_block != new.last_block:
+                is_same_work = not options.against_row and (options.against or options.rules == RELEASES_RULES)
+                if is_same_work and old.last_block != new.last_block:
                     print(f"{row}: THE LAST BLOCKS DIFFER: {old.last_block} and {new.last_block}")
                     differs = True
     return int(differs)

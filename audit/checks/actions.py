@@ -51,11 +51,20 @@ def quotes_of(ladder: Value) -> list[tuple[str, int, int, int]]:
     ]
 
 
+def grant_of(action: Value) -> Value | None:
+    """The terms of a grant to trade. `tidewater link` makes its own with `Delegate`."""
+    if action.kind == "Delegate":
+        terms: Value = action.value
+        return terms
+    return action if action.kind == "Grant" else None
+
+
 def list_price(action: Value) -> int:
     if action.kind == "Quote":
         return max(1, len(quotes_of(action.value)))
-    parts = {"CancelMany": "orders", "Grant": "markets"}.get(action.kind)
-    return max(1, len(getattr(action, parts))) if parts else 1
+    if grant := grant_of(action):
+        return max(1, len(grant.markets))
+    return max(1, len(action.orders)) if action.kind == "CancelMany" else 1
 
 
 def rejection_of(effect: Value) -> str | None:

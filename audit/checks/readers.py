@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
-from audit.checks.actions import may_take, order_of
+from audit.checks.actions import grant_of, may_take, order_of
 from audit.checks.replay import Replay
 from audit.client.keys import OPERATOR, PUBLIC
 from audit.client.wire import Value, variant
@@ -185,8 +185,9 @@ def privacy(history: History) -> Iterator[str]:
             yield f"{show(copy.name)} was taken from a connection that had not logged it in"
     for name, (_, record) in history.ran.items():
         action = record.entry.action
-        if action.kind in ("Withdraw", "Grant", "Revoke", "Operate"):
-            entitled = OPERATOR if action.kind == "Operate" else replay.owners.get(action.account)
+        if action.kind in ("Withdraw", "Grant", "Delegate", "Revoke", "Operate"):
+            terms = grant_of(action) or action
+            entitled = OPERATOR if action.kind == "Operate" else replay.owners.get(terms.account)
             if name[0] != entitled and record.effect.kind != "Rejected":
                 yield f"{show(name)} was allowed to {action.kind}"
         elif action.kind == "Transfer" and record.effect.kind != "Rejected":

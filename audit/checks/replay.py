@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from audit.checks.actions import is_amendment, order_of, predecessor_of, rejection_of
+from audit.checks.actions import grant_of, is_amendment, order_of, predecessor_of, rejection_of
 from audit.checks.model import ANY_KEY, Cancels, Grant, Resting, Scope
 from audit.client.keys import OPERATOR, created_ms
 from audit.client.wire import Value
@@ -290,13 +290,13 @@ class Replay:
             self._grants.pop(pair, None)
             self._revoked_by[pair] = max(key, self._revoked_by.get(pair, b""))
             self._expect_swept("revocation", Scope(ANY_KEY, action.agent, action.account, None))
-        elif action.kind == "Grant":
-            pair = action.account, action.agent
+        elif grant := grant_of(action):
+            pair = grant.account, grant.agent
             if key < self._revoked_by.get(pair, b""):
                 self._object("revocation", name, "granted what a later key had revoked")
             if pair not in self._grants:
                 self._fresh.add(pair)
-            self._grants[pair] = Grant(action.markets, action.expires)
+            self._grants[pair] = Grant(grant.markets, grant.expires)
         elif action.kind == "DeadMan":
             self._dead_men[sender] = action.at
         elif action.kind == "Operate" and action.value.kind == "Halt":

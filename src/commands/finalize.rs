@@ -11,7 +11,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder with the venue's cluster.toml and secrets/ca.key
+    /// The folder with the venue's cluster.toml and secrets/ca.pem.key
     #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
     /// Go ahead though these nodes, such as gateway-3, do not answer. They can come back only on the new release

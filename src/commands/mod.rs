@@ -1,11 +1,13 @@
 //! One module for each command.
 
+mod apply;
 mod archive;
 mod backup;
 mod bench;
 mod clock;
 mod dashboard;
 mod demo;
+mod edit;
 mod epochs;
 mod export;
 mod finalize;
@@ -44,6 +46,8 @@ pub enum Command {
     Sim(sim::Args),
     /// Turn a list of hosts into a cluster file, keys and a folder for each host
     Init(init::Args),
+    /// Change a running venue to match its host list, and hand each host its files
+    Apply(apply::Args),
     /// Run one node of a venue
     Node(node::Args),
     /// Copy a replica's or a follower's history to a new folder. The node may be running
@@ -54,7 +58,7 @@ pub enum Command {
     ForceStart(epochs::ForceArgs),
     /// Give up a restore or forced start that was not carried out, and keep the epoch in which the venue trades
     KeepEpoch(epochs::KeepArgs),
-    /// Show whether orders can run, and each replica's height, hash, lag and lanes
+    /// Show whether orders can run, what is slow, and each replica's height, hash, lag and lanes
     Status(status::Args),
     /// Make an upgrade final, once every node runs the new release. There is no way back
     Finalize(finalize::Args),
@@ -77,6 +81,7 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Sim(args) => sim::run(args),
             Self::Init(args) => init::run(args),
+            Self::Apply(args) => apply::run(args),
             Self::Node(args) => node::run(args),
             Self::Backup(args) => backup::back_up(args),
             Self::Restore(args) => backup::restore(args),

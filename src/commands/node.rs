@@ -48,6 +48,8 @@ pub struct Args {
     launched: bool,
     #[arg(long, hide = true)]
     core: Option<usize>,
+    #[arg(long, env = "TIDEWATER_BACKGROUND_CORE", hide = true)]
+    background_core: Option<usize>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -108,6 +110,7 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     let options = Options {
         launched: args.launched,
         core: args.core,
+        background_core: args.background_core,
         frugal: args.machine.frugal,
         least_outage_us: 1_000 * args.outage_ms.unwrap_or(0),
         api_connections: args.api_connections,
@@ -143,7 +146,7 @@ fn snapshot_bytes(cluster: &ClusterFile, node: NodeId) -> usize {
 
 /// One JSON object a line, or plain text for a person at a terminal. `TIDEWATER_LOG` holds a level, and any
 /// number of `module=level`. Whatever it says, the reason for an exit is written.
-fn start_logging() {
+pub(super) fn start_logging() {
     let setting = std::env::var_os("TIDEWATER_LOG").unwrap_or_default().to_string_lossy().into_owned();
     // The index's library announces each write.
     let mut filter =

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
-use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample, Upgrade};
+use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample, StageTime, Upgrade};
 
 use super::table::{print, table};
 
@@ -20,6 +20,9 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// Also show how long messages have lately spent in each stage of their way
+    #[arg(long)]
+    stages: bool,
     /// Only say whether trading would go on without these nodes, such as primary-3. Exits with 1 if not
     #[arg(long, value_name = "NODE", num_args = 1..)]
     ok_to_stop: Vec<NodeName>,
@@ -38,6 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         print(serde_json::to_string_pretty(&overview)?)?;
     } else {
         describe(&overview)?;
+        args.stages.then(|| show_stages(&overview.stages)).transpose()?;
     }
     Ok(if overview.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -60,6 +64,8 @@ fn ok_to_stop(cluster: &ClusterFile, names: &[NodeName], json: bool) -> anyhow::
 
 fn describe(overview: &Overview) -> std::io::Result<()> {
     print(format_args!("{}.", overview.orders.text))?;
+    overview.caution.iter().try_for_each(|it| print(format_args!("{it}.")))?;
+    overview.slow.iter().try_for_each(|it| print(&it.text))?;
     overview.warnings.iter().try_for_each(print)?;
     print("")?;
     let hash = overview.hash_height.map_or("hash".to_owned(), |height| format!("hash at {height}"));
@@ -85,6 +91,20 @@ fn describe(overview: &Overview) -> std::io::Result<()> {
         print(format_args!("STATE HASHES DIFFER at block {height}"))?;
     }
     overview.problems.iter().try_for_each(|(node, problem)| print(format_args!("{} {problem}", node.0)))
+}
+
+fn show_stages(stages: &[StageTime]) -> std::io::Result<()> {
+    let times = |it: &StageTime| [it.cancel_ms, it.make_ms, it.take_ms];
+    let total = |class: usize| stages.iter().filter_map(|it| times(it)[class]).reduce(|sum, ms| sum + ms);
+    let rows = stages.iter().map(|it| (it.stage, times(it))).chain([("in all", [0, 1, 2].map(total))]);
+    print("")?;
+    table(
+        ["mean ms", "cancel", "make", "take"],
+        rows.map(|(stage, times)| {
+            let [cancel, make, take] = times.map(|ms| ms.map_or("-".to_owned(), |ms| format!("{ms:.1}")));
+            [stage.to_owned(), cancel, make, take]
+        }),
+    )
 }
 
 fn row(replica: &ReplicaView) -> [String; 9] {

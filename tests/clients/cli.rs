@@ -254,3 +254,12 @@ fn a_feed_of_the_present_is_not_offered_from_an_old_block() {
         assert_says(run(nowhere.path(), &format!("watch --from 1 {topic}"), 2), "shows only the present");
     }
 }
+
+#[test]
+fn a_time_in_seconds_or_with_no_zone_is_refused_with_the_way_to_write_it() {
+    let dir = tempfile::tempdir().unwrap();
+    for (time, words) in [("1799585580", "looks like Unix seconds"), ("2027-01-31T09:00:00", "with its zone")]
+    {
+        assert_says(run(dir.path(), &format!("operator trace --account 0 --at {time}"), 2), words);
+    }
+}

@@ -10,12 +10,14 @@ use tidewater_monitor::Dashboard;
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Verdict, fresh_key};
 use tidewater_types::orders::Ladder;
-use tidewater_types::{Action, Effect, Entry, GatewayId, MarketId, NodeId, Price, Refusal, Rejection, Size};
+use tidewater_types::{
+    Action, Effect, Entry, GatewayId, MarketId, NodeId, Price, Refusal, Rejection, Side, Size, TimeInForce,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::binary::Binary;
-use crate::cli::run;
-use crate::support::{ALICE, MARK, Venue};
+use crate::cli::{key_of, run};
+use crate::support::{ALICE, BOB, MARK, Venue, order};
 use crate::{assert_says, eventually};
 
 /// The sum of a metric over all nodes, where it has this label.
@@ -25,7 +27,6 @@ fn total(venue: &Venue, name: &str, label: (&str, &str)) -> f64 {
     metrics.filter(|it| it.name == name && has_label(&it.labels)).map(|it| it.value).sum()
 }
 
-/// A process runs on for a while after its SIGSTOP, on a busy machine.
 fn is_stopped(venue: &Venue, node: &str) -> bool {
     let is_it = |words: Vec<String>| {
         words.iter().any(|it| it == node) && words.iter().any(|it| Path::new(it).starts_with(venue.path()))
@@ -41,7 +42,7 @@ async fn a_trace_and_the_latency_count_the_time_in_a_stalled_gateways_socket() {
     let (mut binary, sender) = Binary::login(&venue, &venue.key("alice")).await;
     let cancel = Entry { sender, key: fresh_key(), action: Action::Cancel { order: fresh_key() } };
     venue.cluster.pause(gateway).unwrap();
-    eventually("the gateway has stopped", async || is_stopped(&venue, "gateway-0")).await;
+    assert!(is_stopped(&venue, "gateway-0"), "a pause returned while a thread still ran");
     let (verdicts, ()) = tokio::join!(binary.submit([cancel.clone()]), async {
         sleep(STALL).await;
         venue.cluster.resume(gateway).unwrap();
@@ -56,6 +57,46 @@ async fn a_trace_and_the_latency_count_the_time_in_a_stalled_gateways_socket() {
     // The gateway knows only that it came at some time in the stall.
     let latency_s = total(&venue, "gateway_latency_seconds_sum", ("class", "cancel"));
     assert!(latency_s >= 0.45 * STALL.as_secs_f64(), "{latency_s} s");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_and_a_time_find_a_cancel_that_a_stall_held_up_and_the_take_that_beat_it() {
+    let (venue, gateway) = (Venue::start().await, Target::Node(NodeId::Gateway(GatewayId(0))));
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let (placed, other) = (ok("place buy 0.001 BTC-PERP 49990"), ok("place buy 0.001 BTC-PERP 49000"));
+    ok(&format!("cancel {}", key_of(&other)));
+    let ((mut binary, sender), bob) =
+        (Binary::login(&venue, &venue.key("alice")).await, venue.login("bob", 1).await);
+    let action = Action::Cancel { order: key_of(&placed).parse().unwrap() };
+    venue.cluster.pause(gateway).unwrap();
+    eventually("the gateway has stopped", async || is_stopped(&venue, "gateway-0")).await;
+    let cancel = Entry { sender, key: fresh_key(), action };
+    let (_, take) = tokio::join!(binary.submit([cancel.clone()]), async {
+        sleep(Duration::from_millis(50)).await;
+        let take = bob.submit(order(BOB, Side::Sell, 49_990, TimeInForce::ImmediateOrCancel)).await;
+        let key = take.key();
+        take.await.unwrap();
+        venue.cluster.resume(gateway).unwrap();
+        key
+    });
+
+    let trace = |words: &str| ok(&format!("operator trace --at {} --within 60 {words}", take.created()));
+    let late = || serde_json::from_str::<Value>(&trace("--account 0 --json")).unwrap()["late_cancels"].take();
+    eventually("its block is sealed", async || !late()[0]["cancel"]["arrival"].is_null()).await;
+    let [race] = <[Value; 1]>::try_from(late().as_array().unwrap().clone()).unwrap();
+    assert_eq!(
+        [&race["order"], &race["cancel"]["key"], &race["take"]["key"]],
+        [key_of(&placed), &cancel.key.to_string(), &take.to_string()]
+    );
+    let said = trace("--account 0");
+    println!("{said}");
+    for words in [key_of(&other), "took 0.001 BTC-PERP at 49990", "It may have come first"] {
+        assert_says(&said, words);
+    }
+    assert!(said.lines().any(|it| it.contains(&cancel.key.to_string()) && it.contains(&take.to_string())));
+    let bobs = trace("--account 1");
+    assert!(bobs.contains(&take.to_string()) && !bobs.contains(&cancel.key.to_string()), "{bobs}");
+    assert_says(ok("operator trace --account 0 --at 2020-01-01T00:00:00Z"), "Nothing ran on account 0");
 }
 
 /// A maker that sends a few mass quotes at once, and counts their outcomes.

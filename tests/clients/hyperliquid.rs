@@ -29,12 +29,17 @@ async fn pytest(files: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn its_sdk_and_ccxt_trade_unmodified() {
-    pytest("--ignore test_markets.py --ignore test_triggers.py").await;
+    pytest("--ignore test_markets.py --ignore test_triggers.py --ignore test_budgets.py").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn its_sdk_and_ccxt_trade_unmodified_in_markets_that_are_listed_later() {
     pytest("test_markets.py test_triggers.py").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_budget_stops_a_loop_through_ccxt_and_a_position_held_through_a_slide() {
+    pytest("test_budgets.py").await;
 }
 
 fn bid(price: &str) -> Value {

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use tidewater_cluster::{Disk, Target};
+use tidewater_cluster::{Disk, Harm, Target};
 use tidewater_types::action::Operation;
 use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard, Side, TimeInForce};
 
@@ -145,4 +145,32 @@ async fn the_page_lists_old_trades_and_follows_its_cluster_file() {
     whole.save(&folder).unwrap();
     crate::eventually("the new file is read", async || !browser.text("body").contains("have other members"))
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_shows_every_closed_market_a_slow_disk_and_replicas_that_are_down() {
+    let venue = Venue::start().await;
+    // No oracle prices these, and the banner names only twelve.
+    for number in 1..=13 {
+        venue.operate(Operation::ListMarket(Venue::market(&format!("M{number}-PERP")))).await;
+    }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let server = Server::start(command.arg("dashboard").env("TIDEWATER_DIR", venue.path()), "is at ");
+    let browser = Browser::start();
+    browser.open(&server.said);
+    browser.await_text("#closed", "M12-PERP and 1 more");
+    browser.await_text("#symbol", "M13-PERP (stale price)");
+    browser.run("const it = document.querySelector('#symbol'); it.value = 'M13-PERP'; it.dispatchEvent(new Event('change'))");
+    browser.await_text("#mark .bad", "stale price");
+
+    venue.cluster.harm(Target::Node(NodeId::Primary(ReplicaId(5))), Harm::SlowDisk(100_000)).unwrap();
+    browser.await_text("#slow", "primary-5 takes");
+    browser.await_text("#verdict.good", "Orders can run");
+    browser.screenshot("slow-disk");
+    for replica in (4..7).map(ReplicaId) {
+        venue.cluster.kill(Target::Replica(replica)).unwrap();
+    }
+    browser
+        .await_text("#verdict.caution", "Only 4 of 7 replicas serve, and losing one more would stop trading");
+    browser.screenshot("four-left");
 }

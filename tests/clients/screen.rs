@@ -40,6 +40,11 @@ async fn it_tells_the_truth_through_faults() {
 }
 
 #[tokio::test]
+async fn an_owner_watches_and_limits_its_agents() {
+    playwright("agents.spec").await;
+}
+
+#[tokio::test]
 async fn it_shows_the_crash() {
     playwright("crash.spec").await;
 }

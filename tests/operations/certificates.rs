@@ -30,16 +30,28 @@ impl Deployment {
 
 #[test]
 fn status_names_a_node_that_missed_a_step_in_replacing_the_authority() {
-    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_copies());
     for (step, words) in
         [("add", "other authorities"), ("switch", "former authority"), ("drop", "other authorities")]
     {
         succeed(venue.dir.path(), &format!("init hosts.toml --dir . --authority {step}"));
+        let (own, mut hosts) = (venue.cluster.host(GATEWAY), venue.cluster.nodes_by_host());
+        hosts.remove(own);
+        hosts.into_keys().for_each(|host| venue.copy_to(host));
+        // The follower shares the gateway's host.
+        await_status(venue.dir.path(), |status| {
+            let problems = status["problems"].as_array().unwrap();
+            problems.iter().map(|it| &it[0]).eq(["gateway-0", "follower-0"].iter())
+                && problems.iter().all(|it| it[1].as_str().unwrap().contains(words))
+        });
+        venue.copy_to(own);
+        venue.await_health();
+        // The nodes took the files as they ran, and must also start from them.
         venue.stop_and_start(|node| node != GATEWAY);
-        venue.await_gateways_problem(words);
         venue.stop_and_start(|node| node == GATEWAY);
         venue.await_health();
     }
+    venue.set_capacity(123_000);
 }
 
 /// A certificate that ends as this year begins, and its key.

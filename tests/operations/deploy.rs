@@ -115,12 +115,19 @@ fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
         venue.admin(NodeId::Primary(ReplicaId(0)), "metrics").1.contains(r#"market="A\"B"} 100"#)
     });
     let exported: String = venue.cluster.processes().map(|node| venue.admin(node, "metrics").1).collect();
-    let text = [include_str!("../../deploy/alerts.yml"), include_str!("../../docs/operations.md")].concat();
+    let text = [
+        include_str!("../../deploy/alerts.yml"),
+        include_str!("../../docs/operations.md"),
+        include_str!("../../docs/diagnosing.md"),
+    ]
+    .concat();
     let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     let names: Vec<&str> = words.filter(|word| word.starts_with("tidewater_")).collect();
     assert!(names.len() > 10);
     // This venue has no store, outvoted replica or public certificate, without which those are not exported. Other tests read them.
     let absent = ["tidewater_archive_store_", "tidewater_outvoted", "tidewater_public_certificate_expiry_"];
+    // Nor need any of its workers or gateways have been late.
+    let absent = [&absent[..], &["tidewater_late_worker", "tidewater_gateway_wait_"]].concat();
     let is_due = |name: &&str| !absent.iter().any(|it| name.starts_with(it));
     for name in names.into_iter().filter(is_due) {
         assert!(exported.contains(&format!("\n{name}{{")), "{name}");

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -40,9 +41,21 @@ pub fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {
 
 impl Deployment {
     pub fn new() -> Self {
+        Self::prepared_by(|_| {})
+    }
+
+    /// Every host runs from a copy of its folder.
+    pub fn with_copies() -> Self {
+        Self::prepared_by(|venue| {
+            venue.cluster.nodes_by_host().into_keys().for_each(|host| venue.copy_to(host))
+        })
+    }
+
+    fn prepared_by(prepare: impl FnOnce(&Self)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut venue =
             Self { nodes: BTreeMap::new(), cluster: init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), dir };
+        prepare(&venue);
         venue.start(|_| true);
         await_status(venue.dir.path(), all_agree);
         venue
@@ -51,7 +64,26 @@ impl Deployment {
     pub fn folder_of(&self, node: NodeId) -> Folder {
         let (host, _) =
             self.cluster.nodes_by_host().into_iter().find(|(_, nodes)| nodes.contains(&node)).unwrap();
-        self.cluster.folder.host(host)
+        Some(self.machine(host)).filter(|it| it.path().exists()).unwrap_or(self.cluster.folder.host(host))
+    }
+
+    fn machine(&self, host: &str) -> Folder {
+        Folder::new(self.dir.path().join("machines").join(host))
+    }
+
+    /// Copies a host's folder as an operator would. Its nodes start from the copy from now on, which `init` does not change.
+    pub fn copy_to(&self, host: &str) {
+        let (from, to) = (self.cluster.folder.host(host), self.machine(host));
+        fs::create_dir_all(to.path()).unwrap();
+        assert!(
+            Command::new("cp")
+                .arg("-a")
+                .arg(from.path().join("."))
+                .arg(to.path())
+                .status()
+                .unwrap()
+                .success()
+        );
     }
 
     pub fn start(&mut self, which: impl Fn(NodeId) -> bool) {

@@ -1,5 +1,6 @@
 //! The binary as an operator uses it, on real processes. Waits are generous, and no test times anything.
 
+mod apply;
 mod archives;
 mod backups;
 #[path = "../calm/mod.rs"]
@@ -12,7 +13,10 @@ mod faults;
 mod files;
 mod forced_starts;
 mod four_left;
+mod guides;
 mod history;
+#[path = "../last_release/mod.rs"]
+mod last_release;
 mod mock_store;
 mod moves;
 mod power;

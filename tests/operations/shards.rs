@@ -1,4 +1,4 @@
-//! The number of workers changes while the venue trades, by the steps of `docs/operations.md`.
+//! The number of workers changes while the venue trades, by the steps of `docs/changes.md`.
 
 use std::fs;
 use std::process::Command;
@@ -36,7 +36,9 @@ impl Deployment {
             all_agree(status) && !status["problems"].to_string().contains("shards")
         });
         eventually("the gateway on every shard", || {
-            self.admin(NodeId::Gateway(GatewayId(0)), "metrics").1.matches("peer=\"worker-").count() == shards
+            let metrics = self.admin(NodeId::Gateway(GatewayId(0)), "metrics").1;
+            let using = metrics.lines().filter(|line| line.starts_with("tidewater_gateway_using{"));
+            using.filter(|line| line.contains("peer=\"worker-")).count() == shards
         });
     }
 

@@ -15,7 +15,7 @@ use crate::support::{
 };
 
 /// Starts the venue, and returns it with the guide that it printed.
-fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
+pub fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
     run_up(&mut command(dir, &format!("up {options}")))
 }
 

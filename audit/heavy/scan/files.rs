@@ -52,6 +52,8 @@ impl Terms {
             | Record::Insurance { account, .. }
             | Record::Labelled { account, .. }
             | Record::Balance(BalanceChange { account, .. })
+            | Record::Breach(Breach { account, .. })
+            | Record::Closed(Closed { account, .. })
             | Record::IsolatedMargin(MarginChange { account, .. }) => *account < accounts,
             Record::Quoted(Quoted { order, .. }) | Record::Fired(Fired { order, .. }) => {
                 order.account < accounts

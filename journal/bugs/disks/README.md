@@ -2,6 +2,7 @@
 
 | bug | entry |
 |---|---|
+| Disks that ran out of inodes stopped the venue with no warning | [no-inodes-stopped-every-replica](no-inodes-stopped-every-replica.md) |
 | A log that was deleted while open went on taking writes for up to a minute | [deleted-log-took-writes](deleted-log-took-writes.md) |
 | A cold start that could read no snapshot never ended | [no-snapshot-was-readable](no-snapshot-was-readable.md) |
 | One failed read or write deleted the whole index of the past | [one-error-cleared-the-index](one-error-cleared-the-index.md) |

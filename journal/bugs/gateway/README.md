@@ -2,6 +2,7 @@
 
 | what went wrong | entry |
 |---|---|
+| A sound gateway called a cancel unavailable as it was about to send it again | [resent-cancel-was-unavailable](resent-cancel-was-unavailable.md) |
 | At a gateway with a follower, an audit showed a market as open after its halt's outcome | [audit-missed-a-halt](audit-missed-a-halt.md) |
 | A look-up said `Unseen` of a key whose outcome had been given | [late-answer-passed-for-confirmed](late-answer-passed-for-confirmed.md) |
 | A minted key with 10,000 connections kept its owner from logging in to revoke it | [agent-locked-its-owner-out](agent-locked-its-owner-out.md) |

@@ -105,3 +105,4 @@
 | The backup of a replica that had died long ago exited 0 | [backup-of-a-dead-replica](backup-of-a-dead-replica.md) |
 | After a restore, `backup` and `verify` passed an archive follower that had a gap | [restored-archive-kept-a-replicas-mark](restored-archive-kept-a-replicas-mark.md) |
 | After a restore, an archive follower gets no past while the store refuses writes | [archive-waits-for-a-writable-store](archive-waits-for-a-writable-store.md) |
+| A read of the past could miss a block that its client had seen | [stale-read-after-a-snapshot](stale-read-after-a-snapshot.md) |

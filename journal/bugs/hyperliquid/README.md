@@ -2,6 +2,7 @@
 
 | what went wrong | entry |
 |---|---|
+| While the store was down, no ccxt bot could start, even to cancel | [bots-could-not-start-without-the-store](bots-could-not-start-without-the-store.md) |
 | One `clearinghouseState` mixed two marks | [account-at-two-marks](account-at-two-marks.md) |
 | An agent could see the owner's take before it ran | [agent-saw-the-owners-take](agent-saw-the-owners-take.md) |
 | An amendment's `origSz` differed between the open orders and history | [amendment-had-two-sizes](amendment-had-two-sizes.md) |

@@ -3,6 +3,7 @@
     python market_maker.py --as alice --account 0 --market BTC-PERP
 
 It prints a line for each fill, and for each round of quotes. It stops at Ctrl-C or after --rounds.
+If it dies instead, the venue cancels its quotes.
 """
 
 import argparse
@@ -13,71 +14,51 @@ import signal
 from decimal import Decimal
 from pathlib import Path
 
-from tidewater import (
-    CancelAll,
-    Client,
-    DeadMan,
-    Options,
-    Order,
-    Place,
-    Sender,
-    SigningKey,
-    Unreachable,
-    streams,
-)
-from tidewater.actions import Action, MarketSpec
+from tidewater import CancelAll, Client, Failure, Options, Quote, Sender, SigningKey, Unreachable, outcomes
+from tidewater.actions import Ladder, MarketSpec, Slot
 
 HALF_SPREAD_TICKS = 5
 QUOTE_EVERY_S = 0.1
-DEAD_MAN_MS = 15_000
+DISCONNECT_S = 15
 
 
 class Maker:
-    def __init__(self, client: Client, sender: Sender, account: int, market: str) -> None:
-        self.client, self.sender, self.account, self.market = client, sender, account, market
+    def __init__(self, sender: Sender, account: int, market: str) -> None:
+        self.sender, self.account, self.market = sender, account, market
         self.position = Decimal(0)
 
     async def run(self, rounds: int) -> None:
         spec = (await self.sender.markets())[self.market].spec
         account = await self.sender.account(self.account)
         self.position = sum((it.size for it in account.positions if it.market == self.market), Decimal(0))
+        await self.sender.cancel_on_disconnect(DISCONNECT_S)
         async with asyncio.TaskGroup() as tasks:
             # The stream takes up where the query left off, so every fill is counted once.
             fills = tasks.create_task(self.follow_fills(account.height + 1))
             try:
                 for number in range(rounds):
                     # An outage costs rounds, and no more.
-                    with contextlib.suppress(Unreachable):
-                        print(f"round {number}: {await self.quote(spec)} orders ran", flush=True)
+                    with contextlib.suppress(Failure, Unreachable):
+                        print(f"round {number}: {await self.quote(spec)}", flush=True)
                     await asyncio.sleep(QUOTE_EVERY_S)
             finally:
                 # If the cancel-all fails, this raises, and the switch stays armed.
                 await self.sender.execute(CancelAll(market=self.market))
-                await self.sender.execute(DeadMan(None))
+                await self.sender.keep_on_disconnect()
                 fills.cancel()
 
-    async def quote(self, spec: MarketSpec) -> int:
+    async def quote(self, spec: MarketSpec) -> outcomes.Effect:
+        """One message sets both sides. A quote whose price has not changed keeps its place in the queue."""
         mark, tick, size = (await self.sender.ticker(self.market)).mark, spec.tick, spec.min_size
         centre = mark - tick * max(-HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size)))
-        spread = HALF_SPREAD_TICKS * tick
-        # A cancel-all removes any quote that overtakes it, so the quotes wait for its outcome.
-        await self.sender.execute_all(
-            [DeadMan(self.client.now_ms() + DEAD_MAN_MS), CancelAll(market=self.market)]
-        )
-        actions: list[Action] = [
-            Place(Order(self.account, self.market, "buy", size, centre - spread, "post_only")),
-            Place(Order(self.account, self.market, "sell", size, centre + spread, "post_only")),
-        ]
-        fates = await self.sender.execute_all(actions)
-        return sum(not isinstance(fate, Exception) for fate in fates)
+        bid, ask = (Slot(centre + side * HALF_SPREAD_TICKS * tick, size) for side in (-1, 1))
+        return (await self.sender.execute(Quote(Ladder(self.account, self.market, [bid], [ask])))).effect
 
     async def follow_fills(self, start: int) -> None:
-        async for _, update in await self.sender.watch_account(self.account, start):
-            for record in update.records:
-                if isinstance(record, streams.Fill) and record.fill.market == self.market:
-                    fill = record.fill
-                    bought = (fill.taker_side == "buy") == (fill.taker is not None)
-                    self.position += fill.size if bought else -fill.size
+        async for _, update in await self.sender.watch_fills(self.account, start):
+            for fill in update.fills:
+                if fill.market == self.market:
+                    self.position += fill.size if fill.side == "buy" else -fill.size
                     print(f"filled {fill.size} at {fill.price}: position {self.position}", flush=True)
 
 
@@ -92,7 +73,7 @@ async def main() -> None:
     # A maker wants the nearest gateways, which here are the first two.
     async with Client(dataclasses.replace(Options.from_folder(args.dir), preferred=2)) as client:
         sender = await client.login(SigningKey.read(args.dir / "secrets" / f"{args.name}.key"))
-        await Maker(client, sender, args.account, args.market).run(args.rounds)
+        await Maker(sender, args.account, args.market).run(args.rounds)
 
 
 if __name__ == "__main__":

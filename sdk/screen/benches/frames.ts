@@ -1,17 +1,21 @@
 /**
- * How smoothly the screen draws a workload's busiest market, while `tidewater bench` plays it.
+ * How smoothly the screen draws a workload's busiest market, while `tidewater bench` plays it. The page has an account
+ * open, whose agent holds a position.
+ * `SLOWDOWN=4` gives the page a quarter of a core's speed, as on a phone.
  *
  *   npm --prefix sdk/screen run frames -- BINARY WORKLOAD [BENCH'S FLAGS]
  */
 
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 import { chromium } from "@playwright/test";
+import type { api } from "tidewater-perps";
 import { optionsFromFolder } from "tidewater-perps/node";
 
 import config from "../playwright.config";
@@ -47,6 +51,30 @@ while (
 )
   await sleep(200);
 
+const run = async (line: string): Promise<string> => {
+  const words = [...line.split(" "), "--dir", folder];
+  return (await promisify(execFile)(binary, words, { cwd: process.env.INIT_CWD })).stdout;
+};
+for (const line of ["keygen owner", "keygen bot", "operator onboard owner", "mint-agent bot --as owner"])
+  await run(line);
+const account = /account (\d+)/.exec(await run("operator open-account owner --deposit 10000000"))?.[1] ?? "";
+await run(`grant bot --as owner --account ${account} --max-loss 1000000`);
+await page.getByRole("button", { name: "Connect", exact: true }).click();
+await page.getByLabel("Owner's key file").setInputFiles(join(folder, "secrets/owner.key"));
+await page.getByRole("button", { name: `Account ${account}` }).waitFor();
+await page.getByRole("radio", { name: "Agents" }).check();
+const market = new URL(page.url()).searchParams.get("market") ?? "";
+const { book } = JSON.parse(await run(`book ${market} --as owner --json`)) as { book: api.Book };
+await run(
+  `place buy ${book.asks[0]?.size ?? ""} ${market} --max-slippage-bps 100 --as bot --account ${account}`,
+);
+const devTools = await page.context().newCDPSession(page);
+await devTools.send("Emulation.setCPUThrottlingRate", { rate: Number(process.env.SLOWDOWN ?? 1) });
+await devTools.send("Performance.enable", { timeDomain: "threadTicks" });
+const readWork = async () =>
+  new Map((await devTools.send("Performance.getMetrics")).metrics.map((it) => [it.name, it.value]));
+const before = await readWork();
+
 // It is text, since tsx adds helpers to functions that the page lacks.
 await page.evaluate(`{
   let [last, newest] = [performance.now(), document.querySelector(".trades li")];
@@ -61,6 +89,7 @@ await page.evaluate(`{
 }`);
 await ended;
 const all = await page.evaluate<Frame[]>("noted");
+const after = await readWork();
 await browser.close();
 await rm(folder, { recursive: true });
 
@@ -75,4 +104,9 @@ const gapAt = (share: number): string => (gaps[Math.floor(share * (gaps.length -
 console.log(
   `${frames.length} frames in ${seconds(frames)} s. Between frames: median ${gapAt(0.5)} ms, p99 ${gapAt(0.99)} ms, ` +
     `longest ${gapAt(1)} ms. Some panel was out of date for ${seconds(frames.filter((it) => !it.isLive))} s.`,
+);
+const spent = (name: string): string => ((after.get(name) ?? NaN) - (before.get(name) ?? NaN)).toFixed(1);
+console.log(
+  `In all ${seconds(all)} s the page's thread worked for ${spent("TaskDuration")} s: ${spent("ScriptDuration")} in scripts, ` +
+    `${spent("LayoutDuration")} in layout and ${spent("RecalcStyleDuration")} in styles.`,
 );

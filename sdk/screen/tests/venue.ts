@@ -12,7 +12,7 @@ import { expect } from "@playwright/test";
 import { type api, Client, type Sender } from "tidewater-perps";
 import { optionsFromFolder, readKey } from "tidewater-perps/node";
 
-const BINARY = process.env.TIDEWATER ?? join(import.meta.dirname, "../../../target/debug/tidewater");
+export const BINARY = process.env.TIDEWATER ?? join(import.meta.dirname, "../../../target/debug/tidewater");
 
 export interface Trader {
   name: string;
@@ -91,12 +91,17 @@ export class Venue {
     const tasks = `/proc/${String(this.#up?.pid)}/task`;
     const read = (path: string) => readFile(path, "utf8").catch(() => "");
     const lists = await Promise.all((await readdir(tasks)).map((it) => read(`${tasks}/${it}/children`)));
-    let count = 0;
+    const struck: string[] = [];
     for (const pid of lists.join(" ").match(/\d+/g) ?? []) {
       const name = (await read(`/proc/${pid}/cmdline`)).split("\0")[2] ?? "";
-      if (names.test(name)) count += Number(process.kill(Number(pid), signal));
+      if (names.test(name)) struck.push(pid);
     }
-    expect(count, `nodes that match ${names.source}`).toBeGreaterThan(0);
+    for (const pid of struck) process.kill(Number(pid), signal);
+    expect(struck.length, `nodes that match ${names.source}`).toBeGreaterThan(0);
+    // On a busy machine a process runs on until its main thread has taken the signal, which then stops the others.
+    for (const pid of signal === "SIGSTOP" ? struck : []) {
+      await expect.poll(() => read(`/proc/${pid}/status`)).toContain("State:\tT");
+    }
   }
 
   keyFile(name: string): string {

@@ -63,6 +63,8 @@ export function trafficClass(action: Action): Class | undefined {
     case "set_leverage":
     case "move_margin":
     case "grant":
+    case "lift_breach":
+    case "close_positions":
     case "grant_supervisor":
     case "prevent_self_trades":
     case "mint_agent":

@@ -20,7 +20,7 @@ export type AccountSummary = {
     id: number;
 };
 /** Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does. */
-export type Action = ActionPlace | ActionCancel | ActionReplace | ActionAmend | ActionCancelMany | ActionCancelLabel | ActionQuote | ActionProtect | ActionCancelAll | ActionDeadMan | ActionGrant | ActionGrantSupervisor | ActionRevoke | ActionMintAgent | ActionWithdraw | ActionAddAccount | ActionPreventSelfTrades | ActionSetSigner | ActionTransfer | ActionSetLeverage | ActionMoveMargin | ActionRetireKey | ActionPrices | ActionOnboard | ActionOpenAccount | ActionDeposit | ActionFundInsurance | ActionListMarket | ActionHalt | ActionResume | ActionReduceOnly | ActionSetTiers | ActionSetFees | ActionSetWeight | ActionSetCapacity | ActionSetBudgets | ActionStopTrading | ActionStartTrading | ActionSetClock | ActionReopen | ActionSetTerms | ActionDelist | ActionAdminReplaceKey | ActionAdminFreeze | ActionAdminEnrol | ActionAdminCredit | ActionAdminReverse | ActionAdminPayFees | ActionAdminRestrict | ActionAdminDisconnect | ActionAdminOpenAccount | ActionAdminFundInsurance | ActionAdminAddOracle | ActionAdminRemoveOracle | ActionAdminSetOperatorKey | ActionAdminRemoveOperatorKey | ActionAdminDropProposal | ActionAdminRecallPayment | ActionAdminRecallStop;
+export type Action = ActionPlace | ActionCancel | ActionReplace | ActionAmend | ActionCancelMany | ActionCancelLabel | ActionQuote | ActionProtect | ActionCancelAll | ActionDeadMan | ActionGrant | ActionLiftBreach | ActionClosePositions | ActionGrantSupervisor | ActionRevoke | ActionMintAgent | ActionWithdraw | ActionAddAccount | ActionPreventSelfTrades | ActionSetSigner | ActionTransfer | ActionSetLeverage | ActionMoveMargin | ActionRetireKey | ActionPrices | ActionOnboard | ActionOpenAccount | ActionDeposit | ActionFundInsurance | ActionListMarket | ActionHalt | ActionResume | ActionReduceOnly | ActionSetTiers | ActionSetFees | ActionSetWeight | ActionSetCapacity | ActionSetBudgets | ActionStopTrading | ActionStartTrading | ActionSetClock | ActionReopen | ActionSetTerms | ActionDelist | ActionAdminReplaceKey | ActionAdminFreeze | ActionAdminEnrol | ActionAdminCredit | ActionAdminReverse | ActionAdminPayFees | ActionAdminRestrict | ActionAdminDisconnect | ActionAdminOpenAccount | ActionAdminFundInsurance | ActionAdminAddOracle | ActionAdminRemoveOracle | ActionAdminSetOperatorKey | ActionAdminRemoveOperatorKey | ActionAdminDropProposal | ActionAdminRecallPayment | ActionAdminRecallStop;
 /** Opens another account, with no money, for a holder that owns one. */
 export type ActionAddAccount = {
     type: "add_account";
@@ -181,6 +181,16 @@ export type ActionCancelMany = {
     orders: OrderName[];
     type: "cancel_many";
 };
+/** Has the venue close the account's positions, for its owner or a supervisor. No `markets` means all of them. */
+export type ActionClosePositions = {
+    account: number;
+    markets?: string[];
+    /**
+     * How far from the mark they may be closed. 100 if left out, and a supervisor may not allow more.
+     */
+    max_slippage_bps?: number | null;
+    type: "close_positions";
+};
 /** Cancels all of the sender's orders once the venue's clock passes `at_ms`. Null disarms it. */
 export type ActionDeadMan = {
     at_ms: number | null;
@@ -210,14 +220,17 @@ export type ActionFundInsurance = {
 export type ActionGrant = {
     account: number;
     agent: number;
+    budget?: null | Budget;
     expires_ms?: number | null;
     limits?: null | Limits;
     markets?: string[];
+    /** Lets the agent change the account's leverage and margin mode. */
+    may_set_leverage?: boolean;
     type: "grant";
 };
 /**
- * A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, and revoke its agents
- *     other than supervisors.
+ * A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, close its positions, and
+ *     revoke its agents other than supervisors.
  */
 export type ActionGrantSupervisor = {
     account: number;
@@ -227,6 +240,12 @@ export type ActionGrantSupervisor = {
 export type ActionHalt = {
     market: string;
     type: "halt";
+};
+/** Ends an agent's breach, stops the closing that it began, and counts losses afresh. */
+export type ActionLiftBreach = {
+    account: number;
+    agent: number;
+    type: "lift_breach";
 };
 export type ActionListMarket = {
     spec: MarketSpec;
@@ -316,6 +335,7 @@ export type ActionRetireKey = {
 export type ActionRevoke = {
     account: number;
     agent: number;
+    close?: null | Close;
     type: "revoke";
 };
 export type ActionSetBudgets = {
@@ -584,7 +604,7 @@ export type AdminSetOperatorKey = {
     public_key: Hex;
     roles: Role[];
 };
-export type Answer = AnswerFate | AnswerMarkets | AnswerBook | AnswerAccount | AnswerFees | AnswerMargin | AnswerOpenOrders | AnswerStops | AnswerFills | AnswerShare | AnswerHeader | AnswerBlock | AnswerAudit | AnswerPolicy | AnswerError | AnswerStatus | AnswerRisk | AnswerAdminSender | AnswerAdminFate | AnswerAdminPayment | AnswerAdminActivity | AnswerAdminOldKeysUntil | AnswerAdminOracles | AnswerAdminOperatorKeys | AnswerAdminProposals | AnswerFillHistory | AnswerOrderHistory | AnswerLedger | AnswerCertificate | AnswerCertificates | AnswerTickers | AnswerDays | AnswerTrades | AnswerFundingRates | AnswerCandles | AnswerAccounts | AnswerSigners | AnswerUsage | AnswerDetails;
+export type Answer = AnswerFate | AnswerMarkets | AnswerBook | AnswerAccount | AnswerFees | AnswerMargin | AnswerOpenOrders | AnswerStops | AnswerFills | AnswerShare | AnswerHeader | AnswerBlock | AnswerAudit | AnswerPolicy | AnswerError | AnswerStatus | AnswerRisk | AnswerAdminSender | AnswerAdminFate | AnswerAdminPayment | AnswerAdminActivity | AnswerAdminOldKeysUntil | AnswerAdminOracles | AnswerAdminOperatorKeys | AnswerAdminProposals | AnswerFillHistory | AnswerOrderHistory | AnswerLedger | AnswerCertificate | AnswerCertificates | AnswerTickers | AnswerDays | AnswerTrades | AnswerFundingRates | AnswerCandles | AnswerAccounts | AnswerGrants | AnswerSigners | AnswerUsage | AnswerDetails;
 export type AnswerAccount = {
     account: Account;
     type: "account";
@@ -706,6 +726,13 @@ export type AnswerFills = {
 export type AnswerFundingRates = {
     funding_rates: Page_FundingRateRow;
     type: "funding_rates";
+};
+/** One page, in order of account and agent. Ask again after the last while `more`. */
+export type AnswerGrants = {
+    grants: FullGrant[];
+    height: number;
+    more: boolean;
+    type: "grants";
 };
 export type AnswerHeader = {
     header: Header;
@@ -849,6 +876,25 @@ export type Book = {
     height: number;
     market: string;
 };
+/** An account's loss has reached an agent's limit. */
+export type Breach = {
+    account: number;
+    agent: number;
+    loss: Decimal;
+    max_loss: Decimal;
+    on_breach: OnBreach;
+    time_ms: number;
+};
+/** What an agent may put at risk, over all of its markets. Both limits count the whole account, whoever traded. */
+export type Budget = {
+    max_loss?: null | Decimal;
+    /**
+     * Only with `max_loss`: how far from the mark a position may be closed once that is reached. 100 if left out.
+     */
+    max_slippage_bps?: number | null;
+    max_total_value?: null | Decimal;
+    on_breach?: null | OnBreach;
+};
 /** Each class's guaranteed percentage of capacity. They sum to 100. */
 export type Budgets = {
     cancel: number;
@@ -911,6 +957,10 @@ export type ClassUsage = {
      * What its messages have lately cost, as a percentage of their list price.
      */
     cost_percent: number;
+    /**
+     * The share less that. A message beyond it may be throttled, and is then told when to retry.
+     */
+    left_per_s: number;
     /** Whether the holder is now held to its share. */
     limited: boolean;
     /**
@@ -918,6 +968,13 @@ export type ClassUsage = {
      */
     offered_per_s: number;
     share_per_s: number;
+};
+/** The venue closes the account's positions in the markets of the grant that is revoked. */
+export type Close = {
+    /**
+     * How far from the mark they may be closed. 100 if left out, and a supervisor may not allow more.
+     */
+    max_slippage_bps?: number | null;
 };
 /**
  * Names a row, alike at every gateway. Among withdrawals it has a third part.
@@ -1071,12 +1128,30 @@ export type FillRow = {
     size: Decimal;
     time_ms: number;
 };
+/** A grant in force, and how much of its budget is used. */
+export type FullGrant = {
+    account: number;
+    agent: number;
+    breach?: null | Breach;
+    budget: Budget;
+    /** The markets in which the venue has yet to close the positions, after that breach. */
+    closing: string[];
+    expires_ms?: number | null;
+    limits: Limits;
+    loss?: null | Decimal;
+    /** Empty for all markets. */
+    markets: string[];
+    may_set_leverage: boolean;
+    supervisor: boolean;
+    /** What counts towards `max_total_value`. */
+    total_value: Decimal;
+};
 export type Grant = {
     agent: number;
     expires_ms?: number | null;
     /** Empty for all markets. */
     markets: string[];
-    /** The agent cannot trade, but may cancel any order and revoke other agents. Left out if false. */
+    /** The agent cannot trade, but may cancel any order, close positions and revoke other agents. Left out if false. */
     supervisor?: boolean;
 };
 export type Header = {
@@ -1229,6 +1304,11 @@ export type MarketSpec = {
     taker_fee_ppm: number;
     tick: Decimal;
 };
+/**
+ * What follows when an agent's loss limit is reached. Either way the agent may then only close positions. With `close` the
+ *     venue closes those in the grant's markets. With `freeze` they stay, so losses may go on.
+ */
+export type OnBreach = "close" | "freeze";
 export type OpenOrder = {
     expires_ms?: number | null;
     label?: null | Label;
@@ -1360,7 +1440,10 @@ export type Page_TradeRow = {
     more: boolean;
     rows: TradeRow[];
 };
-/** One side of a fill. A liquidated taker has no order, and in auto-deleveraging neither side has. */
+/**
+ * One side of a fill. A taker whose position the venue liquidates or closes has no order, and in auto-deleveraging neither
+ *     side has.
+ */
 export type Party = {
     account: number;
     fee: Decimal;
@@ -1434,7 +1517,7 @@ export type Quantity = {
     side: Side;
     size: Decimal;
 };
-export type Query = QueryFate | QueryMarkets | QueryBook | QueryAccount | QueryMargin | QueryFees | QueryOpenOrders | QueryStops | QueryFills | QueryShare | QueryUsage | QueryHeader | QueryBlock | QueryAudit | QueryPolicy | QueryStatus | QueryRisk | QueryAdminKeyOwner | QueryAdminSender | QueryAdminFate | QueryAdminPayment | QueryAdminActivity | QueryAdminOldKeysUntil | QueryAdminOracles | QueryAdminOperatorKeys | QueryAdminProposals | QueryFillHistory | QueryOrderHistory | QueryLedger | QueryWithdrawals | QueryCertificate | QueryCertificates | QueryTickers | QueryDays | QueryTrades | QueryFundingRates | QueryCandles | QuerySigners | QueryAccounts | QueryDetails;
+export type Query = QueryFate | QueryMarkets | QueryBook | QueryAccount | QueryMargin | QueryFees | QueryOpenOrders | QueryStops | QueryFills | QueryShare | QueryUsage | QueryHeader | QueryBlock | QueryAudit | QueryPolicy | QueryStatus | QueryRisk | QueryAdminKeyOwner | QueryAdminSender | QueryAdminFate | QueryAdminPayment | QueryAdminActivity | QueryAdminOldKeysUntil | QueryAdminOracles | QueryAdminOperatorKeys | QueryAdminProposals | QueryFillHistory | QueryOrderHistory | QueryLedger | QueryWithdrawals | QueryCertificate | QueryCertificates | QueryTickers | QueryDays | QueryTrades | QueryFundingRates | QueryCandles | QuerySigners | QueryAccounts | QueryGrants | QueryOwnGrants | QueryDetails;
 /** For the account's owner, its agents and the operator, as are `open_orders` and `fills`. */
 export type QueryAccount = {
     account: number;
@@ -1559,6 +1642,15 @@ export type QueryFundingRates = {
     span?: Span;
     type: "funding_rates";
 };
+/** An account's grants, with their limits and how much of them is used. An agent that is no supervisor gets only its own. */
+export type QueryGrants = {
+    account: number;
+    /**
+     * The last agent of the page before.
+     */
+    after?: number | null;
+    type: "grants";
+};
 /** A kept block's header, or the newest. */
 export type QueryHeader = {
     height?: number | null;
@@ -1587,6 +1679,14 @@ export type QueryOrderHistory = {
     account: number;
     span?: Span;
     type: "order_history";
+};
+/** Those that the sender holds, on any account. It is answered with `grants`. */
+export type QueryOwnGrants = {
+    /**
+     * The last account of the page before.
+     */
+    after?: number | null;
+    type: "own_grants";
 };
 export type QueryPolicy = {
     type: "policy";
@@ -1638,7 +1738,7 @@ export type Quote = {
     size: Decimal;
 };
 /** One thing that happened. The fills and removals that a message causes come before its `ran`. */
-export type Record = RecordRan | RecordDuplicate | RecordExpired | RecordFill | RecordRemoved | RecordLevel | RecordFunding | RecordInsurance | RecordIsolatedMargin | RecordBalance | RecordFundingRate | RecordReduced | RecordSweep | RecordQuoted | RecordLabelled | RecordDetail | RecordCapacity | RecordMark | RecordFired;
+export type Record = RecordRan | RecordDuplicate | RecordExpired | RecordFill | RecordRemoved | RecordLevel | RecordFunding | RecordInsurance | RecordIsolatedMargin | RecordBalance | RecordFundingRate | RecordReduced | RecordSweep | RecordQuoted | RecordLabelled | RecordDetail | RecordCapacity | RecordMark | RecordFired | RecordBreach | RecordClosed;
 /** An account's balance changed by `amount`, to `balance`. Every change has one of these. */
 export type RecordBalance = {
     account: number;
@@ -1647,10 +1747,30 @@ export type RecordBalance = {
     cause: BalanceCause;
     type: "balance";
 };
+/** The removal of the agent's orders follows. */
+export type RecordBreach = {
+    breach: Breach;
+    type: "breach";
+};
 /** The cost a second that the machines were found to carry, or null once they set no limit. */
 export type RecordCapacity = {
     per_s?: number | null;
     type: "capacity";
+};
+/**
+ * The venue has closed some of a position, or has found none left to close. Its fills come before this, and it will try
+ *     again for what is `left`.
+ */
+export type RecordClosed = {
+    account: number;
+    /**
+     * Whose breach or revocation it follows.
+     */
+    agent?: number | null;
+    filled: Decimal;
+    left: Decimal;
+    market: string;
+    type: "closed";
 };
 /** A number behind the outcome of a message, whose `ran` follows. */
 export type RecordDetail = {
@@ -1793,8 +1913,11 @@ export type RefusedPrice = {
 /**
  * Why the engine rejected a message.
  */
-export type Rejection = "not_authorised" | "unknown_account" | "unknown_market" | "unknown_sender" | "order_gone" | "cancelled_first" | "would_take" | "cannot_fill" | "would_not_reduce" | "margin" | "price_band" | "too_small" | "too_many_orders" | "halted" | "stale_oracle" | "already_exists" | "out_of_range" | "superseded" | "reopening" | "stopped" | "disks_full" | "open_interest" | "delisted" | "key_in_future" | "frozen" | "reference_used" | "unknown_reference" | "late" | "unknown_order" | "ambiguous" | "cancels_only" | "protected" | "grant_limit" | "overloaded" | "trigger_reached" | "too_many_stops" | "not_linkable" | "bad_leverage" | "bad_tiers" | "margin_mode_locked" | "not_isolated" | "awaits_approval" | "unknown_proposal" | "reference_taken" | "reference_unclear";
-export type Removal = RemovalReplaced | RemovalCancelAll | RemovalDeadMan | RemovalRevoked | RemovalGrantExpired | RemovalSelfTrade | RemovalReduceOnly | RemovalMargin | RemovalLiquidation | RemovalDelisted | RemovalFrozen | RemovalCancelled | RemovalProtection | RemovalPair | RemovalEntry | RemovalExpired;
+export type Rejection = "not_authorised" | "unknown_account" | "unknown_market" | "unknown_sender" | "order_gone" | "cancelled_first" | "would_take" | "cannot_fill" | "would_not_reduce" | "margin" | "price_band" | "too_small" | "too_many_orders" | "halted" | "stale_oracle" | "already_exists" | "out_of_range" | "superseded" | "reopening" | "stopped" | "disks_full" | "open_interest" | "delisted" | "key_in_future" | "frozen" | "reference_used" | "unknown_reference" | "late" | "unknown_order" | "ambiguous" | "cancels_only" | "protected" | "grant_limit" | "overloaded" | "trigger_reached" | "too_many_stops" | "not_linkable" | "bad_leverage" | "bad_tiers" | "margin_mode_locked" | "not_isolated" | "awaits_approval" | "unknown_proposal" | "reference_taken" | "reference_unclear" | "total_value" | "loss_limit" | "leverage_not_granted" | "no_grant";
+export type Removal = RemovalReplaced | RemovalCancelAll | RemovalDeadMan | RemovalRevoked | RemovalGrantExpired | RemovalSelfTrade | RemovalReduceOnly | RemovalMargin | RemovalLiquidation | RemovalDelisted | RemovalFrozen | RemovalCancelled | RemovalProtection | RemovalPair | RemovalEntry | RemovalExpired | RemovalBreach;
+export type RemovalBreach = {
+    type: "breach";
+};
 export type RemovalCancelAll = {
     type: "cancel_all";
 };

@@ -155,14 +155,26 @@ export class Switch {
   }
 
   async #run(): Promise<void> {
-    const armed = this.#armed;
-    if (!armed.plain && !armed.isFinalized) await armed.probe();
+    await this.#learnWhich();
     void this.#watchForFinalize();
     // Each leaves on time, whatever became of the others: the venue heeds the greatest key.
     for (let number = 1; !this.#isOver; number++) {
       this.#renew(number);
       await this.#missed.wait(now() + this.#timeoutMs / RENEWALS_PER_TIMEOUT);
     }
+  }
+
+  /** Waits until the venue has said which switch it keeps. A guess could share one with another client. */
+  async #learnWhich(): Promise<void> {
+    const [armed, backoff] = [this.#armed, new Backoff()];
+    while (!armed.plain && !armed.isFinalized) {
+      const fate = await armed.probe();
+      if (this.#isOver || !(fate instanceof Failure) || isNotFinalized(fate)) break;
+      const refusal = lastingRefusal(fate);
+      this.#decide(0, refusal ?? 0);
+      if (await this.#ended.wait(now() + (refusal ? ASK_EVERY_MS : backoff.nextMs()))) break;
+    }
+    this.#decide(0, 0);
   }
 
   async #watchForFinalize(): Promise<void> {

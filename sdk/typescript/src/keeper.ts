@@ -145,7 +145,7 @@ export class Keeper {
     } else if (this.#isDelivering(slot.connection)) {
       this.#link.pair.excuse(time, DELIVERY_MS);
     } else {
-      this.#leave(slot, step === "first limps" ? "another gateway keeps beating it" : "it went silent");
+      this.#leave(slot, step === "second is unwell" ? "it has not got well" : "it went silent");
     }
   }
 

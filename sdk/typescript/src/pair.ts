@@ -4,8 +4,8 @@
  * A late message may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings tell
  * them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the
  * second is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
- * diverted to it until the first is well again. A gateway that is still being beaten after a second is left,
- * unless the other's pings are late too.
+ * diverted to it until the first is well again. If it is still being beaten after a second the two swap places,
+ * unless the other's pings are late too. It is then on trial as the second, and left only if it does not get well.
  *
  * It follows the Rust SDK's `failover/pair.rs`, which explains each constant.
  */
@@ -25,10 +25,12 @@ const NOISE_MS = 8;
 const ALARMING_MS = 25;
 const LIMP_MS = 1000;
 const IDLE_FACTOR = 8;
+const TRIAL_MS = 2000;
+const REST_FACTOR = 16;
 const BEHIND_BLOCKS = 3;
 
 export type Step =
-  "ping first" | "ping second" | "first is silent" | "first limps" | "second is silent" | "swap";
+  "ping first" | "ping second" | "first is silent" | "second is unwell" | "second is silent" | "swap";
 
 const outdoes = (waitMs: number, otherMs: number): boolean => waitMs * 1.25 + NOISE_MS < otherMs;
 
@@ -38,6 +40,7 @@ class Pings {
   wasPaused = false;
   leastMs: number | undefined;
   excessMs = 0;
+  lastExcessMs = 0;
   height = 0;
   ails = false;
 
@@ -63,7 +66,13 @@ class Pings {
     const tookMs = Math.max(time - this.sentAt, 0);
     this.leastMs = Math.min(tookMs, (this.leastMs ?? Infinity) * 1.125 + 0.1);
     this.excessMs = (7 * this.excessMs + tookMs - this.leastMs) / 8;
+    this.lastExcessMs = tookMs - this.leastMs;
     return tookMs;
+  }
+
+  /** How late the newest ping was, or is by now. */
+  lateMs(time: number): number {
+    return this.isUnanswered ? time - this.sentAt - this.lateAfterMs : this.lastExcessMs;
   }
 }
 
@@ -80,11 +89,16 @@ export class Pair {
   #heardAt = 0;
   /** When a late message last had the first gateway pinged. */
   #askedAt = -Infinity;
+  /** Until then no message has either gateway pinged, since both are swamped. */
+  #restUntil = -Infinity;
   #wasLate = false;
   #beatenSince: number | undefined;
   #passed = 0;
   #alarm = 0;
   #nearer = 0;
+  /** When a second gateway that was beaten as the first is left. */
+  #trialUntil: number | undefined;
+  #secondPassed = 0;
 
   constructor(silenceMs: number) {
     this.#silenceMs = silenceMs;
@@ -102,7 +116,8 @@ export class Pair {
       this.#first.dueAt = this.#heardAt = time;
       this.#alarm = 0;
     }
-    this.#second = this.#beatenSince = undefined;
+    this.#second = this.#beatenSince = this.#trialUntil = undefined;
+    this.#secondPassed = 0;
     this.isDiverted = false;
   }
 
@@ -145,7 +160,7 @@ export class Pair {
       askedAfterMs < LAST_MOVE_MS
         ? Math.min(patienceMs * 0.75, COMPARING_MS)
         : Math.max(patienceMs * 0.75, askedAfterMs);
-    if (isSuspect && time >= this.#askedAt + gapMs) {
+    if (isSuspect && time >= Math.max(this.#askedAt + gapMs, this.#restUntil)) {
       this.#first.dueAt = this.#askedAt = time;
       if (this.#second && isLong) this.#second.dueAt = time;
     }
@@ -168,8 +183,18 @@ export class Pair {
     this.isDiverted = false;
     this.#alarm = lateMs >= ALARMING_MS ? Math.min(this.#alarm + 4, 16) : Math.max(this.#alarm - 1, 0);
     if (!this.#wasLate) this.#passed += 1;
-    if (stillAils || isBehind) this.#beaten(time);
-    else if (this.#passed > CONVINCING_PINGS) this.#beatenSince = undefined;
+    const sharedMs = Math.min(this.#second?.lateMs(time) ?? 0, this.#first.lastExcessMs);
+    if (stillAils || isBehind) {
+      this.#beaten(time);
+    } else if (sharedMs >= ALARMING_MS && !ails) {
+      // Thousands of clients that kept comparing would keep every gateway late.
+      const restMs = Math.min(REST_FACTOR * sharedMs, this.#silenceMs / PINGS_PER_SILENCE);
+      this.#first.dueAt = this.#restUntil = time + restMs;
+      this.#wasLate = false;
+      this.#beatenSince = undefined;
+    } else if (this.#passed > CONVINCING_PINGS) {
+      this.#beatenSince = undefined;
+    }
   }
 
   secondAnswered(time: number, height: number, ails: boolean): void {
@@ -180,7 +205,18 @@ export class Pair {
     const isCurrent = !ails && height + BEHIND_BLOCKS > first.height;
     const isNearer = first.leastMs !== undefined && outdoes(tookMs, first.leastMs);
     this.#nearer = isNearer && isCurrent ? this.#nearer + 1 : 0;
-    if (this.#nearer > 0 || first.leastMs === undefined) second.dueAt = time + 2 * COMPARING_MS;
+    // What the first has not answered would be watched by nobody after the swap, so it follows now.
+    this.isDiverted ||= this.#nearer >= CONVINCING_PINGS;
+    this.#secondPassed = isCurrent && tookMs < promptMs ? this.#secondPassed + 1 : 0;
+    if (this.#secondPassed >= CONVINCING_PINGS) this.#trialUntil = undefined;
+    const isOnTrial = this.#trialUntil !== undefined;
+    if (this.#nearer > 0 || first.leastMs === undefined || (isOnTrial && this.#secondPassed > 0)) {
+      second.dueAt = time + 2 * COMPARING_MS;
+    } else if (isOnTrial) {
+      second.dueAt = time + LIMP_MS / 4;
+    } else if (outdoes(second.leastMs ?? Infinity, first.leastMs)) {
+      second.dueAt = time + this.#silenceMs / PINGS_PER_SILENCE;
+    }
     const isSilent = first.isUnanswered && second.sentAt >= this.#lateAt;
     if (isCurrent && (isSilent || first.ails)) {
       this.#beaten(time);
@@ -201,7 +237,10 @@ export class Pair {
         : [first.dueAt, "ping first"],
     ];
     if (this.isDiverted && this.#beatenSince !== undefined) {
-      steps.push([Math.max(this.#worseFrom, this.#beatenSince + LIMP_MS), "first limps"]);
+      steps.push([Math.max(this.#worseFrom, this.#beatenSince + LIMP_MS), "swap"]);
+    }
+    if (this.#trialUntil !== undefined && this.#secondPassed === 0 && !this.isDiverted) {
+      steps.push([this.#trialUntil, "second is unwell"]);
     }
     if (second?.isUnanswered) {
       steps.push([second.sentAt + this.#silenceMs, "second is silent"]);
@@ -223,9 +262,10 @@ export class Pair {
     } else if (step === "ping second") {
       this.#second?.send(time, SPARE_PING_MS);
     } else if (step === "swap" && this.#second) {
-      const former = this.#first;
+      const [former, wasBeaten] = [this.#first, this.#beatenSince !== undefined];
       this.closed(time, true);
       this.#second = former;
+      if (wasBeaten) this.#trialUntil = time + TRIAL_MS;
       this.#nearer = 0;
     }
   }
@@ -241,6 +281,7 @@ export class Pair {
       pings.wasPaused = true;
     }
     if (this.#beatenSince !== undefined) this.#beatenSince += gapMs;
+    if (this.#trialUntil !== undefined) this.#trialUntil += gapMs;
   }
 
   #beaten(time: number): void {

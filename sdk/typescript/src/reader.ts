@@ -5,11 +5,15 @@ import type { Link } from "./link.js";
 import { Subscription, type UpdateOf } from "./subscription.js";
 import type { Semaphore } from "./waiting.js";
 
+/** The queries whose answer has another's type. */
+const ANSWERED_AS = { withdrawals: "ledger", own_grants: "grants" } as const;
+type AnsweredAs = typeof ANSWERED_AS;
+
 /** The type of the answer to a query. */
 export type AnswerTo<Q extends api.Query> = Extract<
   api.Answer,
-  Q extends { type: "withdrawals" }
-    ? { type: "ledger" }
+  Q extends { type: infer Type extends keyof AnsweredAs }
+    ? { type: AnsweredAs[Type] }
     : Q extends { about: infer About }
       ? { type: "admin"; about: About extends "key_owner" ? "sender" : About }
       : { type: Q["type"] }
@@ -37,7 +41,7 @@ export class Reader {
     try {
       const choose = () => link.reader(patience, id);
       const answer = await persist(link, id, patience, choose, (asker) => asker.askInOrder(query, told));
-      if (answer.type !== (query.type === "withdrawals" ? "ledger" : query.type)) {
+      if (answer.type !== ((ANSWERED_AS as Record<string, string>)[query.type] ?? query.type)) {
         throw new TidewaterError("the gateway's answer does not fit the question");
       }
       return answer as AnswerTo<Q>;
@@ -111,6 +115,27 @@ export class Reader {
       const { accounts, more } = await this.query({ type: "accounts", after: last?.id });
       return [accounts, more];
     });
+  }
+
+  /** An account's grants, with their limits and how much of them is used. An agent gets only its own. */
+  grants(account: number): Promise<api.FullGrant[]> {
+    return everyPage(async (last) => {
+      const { grants, more } = await this.query({ type: "grants", account, after: last?.agent });
+      return [grants, more];
+    });
+  }
+
+  /** The grants that this sender holds, on any account. */
+  ownGrants(): Promise<api.FullGrant[]> {
+    return everyPage(async (last) => {
+      const { grants, more } = await this.query({ type: "own_grants", after: last?.account });
+      return [grants, more];
+    });
+  }
+
+  /** This sender's share of each class of message, and how much of it is left. */
+  async usage(): Promise<api.Usage> {
+    return (await this.query({ type: "usage" })).usage;
   }
 
   /** Every open order of an account. Pages are read one after another, not at one instant. */

@@ -13,6 +13,7 @@ use tidewater_types::label::Label;
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Fate, Key, UnixMillis};
 
+use super::grants::Budget;
 use super::message::Keyed;
 use super::session::{DEFAULT_TRADER, Session, Venue};
 use super::stops::{Trigger, WHOLE_POSITION, check_no_fills_are_ignored};
@@ -117,22 +118,58 @@ pub enum Command {
         /// The most that one of its orders may be worth
         #[arg(long, value_name = "AMOUNT")]
         max_order_value: Option<String>,
-        /// The most that a position, with the open orders on its side, may be worth
+        /// The most that the account's position in any one market, with the open orders on its side, may be worth
         #[arg(long, value_name = "AMOUNT")]
         max_position_value: Option<String>,
         /// How far through the mark it may price an order
         #[arg(long, value_name = "BPS")]
         max_distance_bps: Option<u16>,
-        /// Let it not trade, but cancel all of the account's orders and revoke its other agents
-        #[arg(long, conflicts_with_all = ["markets", "expires_in", "max_order_value", "max_position_value", "max_distance_bps"])]
+        #[command(flatten)]
+        budget: Budget,
+        /// Let it change the account's leverage and margin mode
+        #[arg(long)]
+        may_set_leverage: bool,
+        /// Let it not trade, but cancel all of the account's orders, close its positions and revoke its other agents
+        #[arg(long, conflicts_with_all = [
+            "markets", "expires_in", "max_order_value", "max_position_value", "max_distance_bps", "max_total_value", "max_loss",
+            "may_set_leverage",
+        ])]
         supervisor: bool,
         #[command(flatten)]
         sending: Sending,
     },
-    /// End an agent's grant, and cancel its orders on your account
+    /// Let an agent that has reached its loss limit trade again, with its losses counted afresh
+    LiftBreach {
+        /// A sender's number, or the name of its key file
+        agent: String,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Have the venue close the positions of an account that you own or supervise
+    Close {
+        /// Only in these markets, separated by commas
+        #[arg(long, value_delimiter = ',')]
+        markets: Vec<String>,
+        /// How far from the mark they may be closed. What is left is tried again [default: 100]
+        #[arg(long, value_name = "BPS")]
+        max_slippage_bps: Option<u16>,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// End an agent's grant, and cancel its orders and stops on your account. Positions stay, unless you add --close
     Revoke {
         /// A sender's number, or the name of its key file
         agent: String,
+        /// Also have the venue close the account's positions in the grant's markets, whoever opened them
+        #[arg(long)]
+        close: bool,
+        /// How far from the mark they may be closed. What is left is tried again [default: 100]
+        #[arg(long, value_name = "BPS", requires = "close")]
+        max_slippage_bps: Option<u16>,
         #[command(flatten)]
         on: OnAccount,
         #[command(flatten)]
@@ -269,9 +306,9 @@ fn quote(text: &str) -> Result<json::Quote, &'static str> {
 
 /// One of the JSON API's words, in any spelling that it takes. Help and errors list these.
 #[derive(Clone)]
-struct Word<T>(PossibleValuesParser, PhantomData<T>);
+pub struct Word<T>(PossibleValuesParser, PhantomData<T>);
 
-fn word<T>(words: &'static [&str]) -> Word<T> {
+pub fn word<T>(words: &'static [&str]) -> Word<T> {
     Word(PossibleValuesParser::new(words), PhantomData)
 }
 
@@ -330,6 +367,8 @@ impl Command {
             | Self::DeadMan { sending, .. }
             | Self::Grant { sending, .. }
             | Self::Revoke { sending, .. }
+            | Self::LiftBreach { sending, .. }
+            | Self::Close { sending, .. }
             | Self::MintAgent { sending, .. }
             | Self::RetireKey { sending, .. }
             | Self::AddAccount(sending)
@@ -412,6 +451,8 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             max_order_value,
             max_position_value,
             max_distance_bps,
+            budget,
+            may_set_leverage,
             ..
         } => {
             let [max_order_value, max_position_value] =
@@ -419,10 +460,19 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             let limits = json::Limits { max_order_value, max_position_value, max_distance_bps };
             let limits = (limits != json::Limits::default()).then_some(limits);
             let agent = session.sender_number(&agent).await?;
-            Action::Grant { account: on.account, agent, markets, expires_ms: expires_in.map(after), limits }
+            let (account, expires_ms, budget) = (on.account, expires_in.map(after), budget.describe());
+            Action::Grant { account, agent, markets, expires_ms, limits, budget, may_set_leverage }
         }
-        Command::Revoke { agent, on, .. } => {
-            Action::Revoke { account: on.account, agent: session.sender_number(&agent).await? }
+        Command::Revoke { agent, on, close, max_slippage_bps, .. } => Action::Revoke {
+            account: on.account,
+            agent: session.sender_number(&agent).await?,
+            close: close.then_some(json::Close { max_slippage_bps }),
+        },
+        Command::LiftBreach { agent, on, .. } => {
+            Action::LiftBreach { account: on.account, agent: session.sender_number(&agent).await? }
+        }
+        Command::Close { markets, max_slippage_bps, on, .. } => {
+            Action::ClosePositions { account: on.account, markets, max_slippage_bps }
         }
         Command::MintAgent { agent, .. } => {
             let mint = keys::mint(&keys::read(&session.venue.dir.key_file(&agent))?, session.sender.id());

@@ -66,7 +66,7 @@ impl Code {
         execute(owner, Supervisor { account, agent: supervisor }.into()).await.context(
             "an account has at most 16 supervisors: revoke those of browsers that you no longer use",
         )?;
-        execute(owner, Action::Grant { account, agent: trader, markets: vec![], expires: None }).await?;
+        accepted(owner.grant_in_full(account, trader).await?)?;
         Ok([trader, supervisor])
     }
 }
@@ -88,7 +88,11 @@ impl NewKey {
 }
 
 async fn execute(owner: &Sender, action: Action) -> Result<Effect> {
-    match owner.execute(action).await?.effect {
+    accepted(owner.execute(action).await?)
+}
+
+fn accepted(outcome: tidewater_types::Outcome) -> Result<Effect> {
+    match outcome.effect {
         Effect::Rejected(rejection) => bail!("rejected: {rejection}"),
         effect => Ok(effect),
     }

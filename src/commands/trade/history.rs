@@ -3,9 +3,12 @@
 use std::io;
 
 use jiff::Timestamp;
+use tidewater_client::Error;
 use tidewater_json::{
     BalanceCause, Cursor, FillRow, KeyCertificate, LedgerRow, Lines, OrderRow, OrderState, Page, Query, Span,
 };
+use tidewater_types::SenderId;
+use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{self, past};
 
 use super::actions::OnAccount;
@@ -28,6 +31,9 @@ pub struct Args {
     after: Option<past::TaggedCursor>,
     #[arg(long)]
     newest_first: bool,
+    /// Only this sender's fills or orders: its number, or the name of its key file
+    #[arg(long)]
+    agent: Option<String>,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=past::MOST_ROWS as i64))]
     limit: u32,
     /// Release 0.3.0's option. Any number above 1 is refused, with what to do instead
@@ -74,24 +80,64 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let session =
         args.venue.login(if args.what == What::Payouts { "operator" } else { DEFAULT_TRADER }).await?;
     let query = session.translate(|catalog| query.resolve(catalog)).await?;
-    let mut answer = session.sender.query(query.clone()).await?;
-    // A page of orders reads only a few blocks, so it takes several to reach the limit.
-    if let query::Query::Past(past::PastQuery::FullOrders { account, which, span }) = query
-        && let query::Answer::Past(past::PastAnswer::FullOrders(page)) = &mut answer
-    {
-        while let Some(last) = page.rows.last().filter(|_| page.more && page.rows.len() < span.limit.into()) {
-            let span =
-                past::Span { after: Some(last.cursor), limit: span.limit - page.rows.len() as u16, ..span };
-            let query = query::Query::Past(past::PastQuery::FullOrders { account, which, span });
-            let query::Answer::Past(past::PastAnswer::FullOrders(next)) = session.sender.query(query).await?
-            else {
-                anyhow::bail!("the gateway answered with something else than orders");
+    let agent = match &args.agent {
+        Some(agent) => Some(SenderId(session.sender_number(agent).await?)),
+        None => None,
+    };
+    let is_wanted = |sender: Option<SenderId>| agent.is_none() || sender == agent;
+    let answer = match query {
+        query::Query::Past(PastQuery::FullOrders { account, which, span }) => {
+            let ask = async |span| match session
+                .sender
+                .query(query::Query::Past(PastQuery::FullOrders { account, which, span }))
+                .await?
+            {
+                query::Answer::Past(PastAnswer::FullOrders(page)) => Ok(page),
+                _ => Err(Error::WrongAnswer),
             };
-            (page.more, page.incomplete) = (next.more, page.incomplete || next.incomplete);
-            page.rows.extend(next.rows);
+            query::Answer::Past(PastAnswer::FullOrders(
+                fill_page(span, ask, |it| is_wanted(Some(it.order.name.sender))).await?,
+            ))
+        }
+        query::Query::Past(PastQuery::Fills { account, span }) if agent.is_some() => {
+            let ask = async |span| match session
+                .sender
+                .query(query::Query::Past(PastQuery::Fills { account, span }))
+                .await?
+            {
+                query::Answer::Past(PastAnswer::Fills(page)) => Ok(page),
+                _ => Err(Error::WrongAnswer),
+            };
+            query::Answer::Past(PastAnswer::Fills(
+                fill_page(span, ask, |it| is_wanted(it.order.map(|it| it.sender))).await?,
+            ))
+        }
+        _ if agent.is_some() => {
+            anyhow::bail!("only fills and orders have a sender, so --agent goes only with those")
+        }
+        query => session.sender.query(query).await?,
+    };
+    present(&session, answer).await
+}
+
+/// Reads pages until it has the span's limit of wanted rows. A page of orders reads only a few blocks, so even those take several.
+async fn fill_page<T>(
+    mut span: past::Span,
+    ask: impl AsyncFn(past::Span) -> Result<past::Page<T>, Error>,
+    is_wanted: impl Fn(&T) -> bool,
+) -> Result<past::Page<T>, Error> {
+    let (mut all, limit) =
+        (past::Page { rows: Vec::new(), more: false, incomplete: false }, usize::from(span.limit));
+    loop {
+        let page = ask(span).await?;
+        span.after = page.rows.last().map(|row| row.cursor);
+        all.rows.extend(page.rows.into_iter().filter(|row| is_wanted(&row.item)));
+        (all.more, all.incomplete) = (page.more || all.rows.len() > limit, all.incomplete || page.incomplete);
+        if !page.more || span.after.is_none() || all.rows.len() >= limit {
+            all.rows.truncate(limit);
+            return Ok(all);
         }
     }
-    present(&session, answer).await
 }
 
 /// The first column must be the cursor.
@@ -121,8 +167,20 @@ pub fn utc(time_ms: u64) -> String {
         .map_or(time_ms.to_string(), |time| format!("{time:.3}"))
 }
 
-pub fn parse_time(text: &str) -> Result<u64, jiff::Error> {
-    text.parse().or_else(|_| Ok(text.parse::<Timestamp>()?.as_millisecond().max(0) as u64))
+pub fn parse_time(text: &str) -> Result<u64, String> {
+    match text.parse::<u64>() {
+        // As milliseconds, a number of ten digits lies in 1970.
+        Ok(1_000_000_000..10_000_000_000) => {
+            Err(format!("that looks like Unix seconds. Give milliseconds, as {text}000"))
+        }
+        Ok(unix_ms) => Ok(unix_ms),
+        Err(_) => match text.parse::<Timestamp>() {
+            Ok(time) => Ok(time.as_millisecond().max(0) as u64),
+            Err(error) => Err(format!(
+                "{error}. Write a date and time with its zone, as 2027-01-31T09:00:00Z or 2027-01-31T10:00:00+01:00"
+            )),
+        },
+    }
 }
 
 pub fn show_fills(Page { rows, more, incomplete }: Page<FillRow>) -> io::Result<()> {

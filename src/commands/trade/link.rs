@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tidewater_client::Failure;
 use tidewater_hyperliquid::{PATH, Token, Wallet};
-use tidewater_types::{AccountId, Action, Effect};
+use tidewater_types::{AccountId, Effect, Outcome};
 
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, UNKNOWN_FATE, Venue};
@@ -37,7 +37,7 @@ async fn link(Args { on, venue }: Args) -> anyhow::Result<()> {
     let owner =
         session.sender.account(account).await.with_context(|| format!("reading account {account}"))?.owner;
     ensure!(owner == session.sender.id(), "only the owner of account {account} can link it");
-    let execute = async |action| match session.sender.execute(action).await?.effect {
+    let accepted = |outcome: Outcome| match outcome.effect {
         Effect::Rejected(rejection) => bail!("rejected: {rejection}"),
         effect => anyhow::Ok(effect),
     };
@@ -46,10 +46,11 @@ async fn link(Args { on, venue }: Args) -> anyhow::Result<()> {
     let wallet = Wallet::generate();
     let token = Token::generate(account, wallet.address());
 
-    let Effect::Registered { sender: agent } = execute(token.mint()).await? else {
+    let Effect::Registered { sender: agent } = accepted(session.sender.execute(token.mint()).await?)? else {
         bail!("no key was minted")
     };
-    execute(Action::Grant { account, agent, markets: vec![], expires: None }).await?;
+    // Hyperliquid's agents may set leverage, and its bots do.
+    accepted(session.sender.grant_in_full(account, agent).await?)?;
 
     let gateways = &session.cluster.gateways;
     // Some clients resolve `info` against it, as a browser does, which drops all that follows the last slash.

@@ -2,13 +2,16 @@
 
 mod actions;
 pub mod authorise;
+mod grants;
 mod history;
 pub mod key_files;
 mod link;
 mod margin;
 mod market;
+mod mcp;
 mod message;
 mod operator;
+mod oracle;
 mod session;
 mod show;
 mod stops;
@@ -34,10 +37,14 @@ pub enum Command {
         #[command(flatten)]
         sending: actions::Sending,
     },
+    /// Feed the venue the median of other venues' prices
+    Oracle(oracle::Args),
     /// Make a URL and a wallet with which Hyperliquid's clients can trade an account
     Link(link::Args),
     /// Let the browser that shows this code trade an account
     Authorise(authorise::Args),
+    /// Serve an agent's account to an AI agent, by the Model Context Protocol on standard input and output
+    Mcp(mcp::Args),
     /// Make a key pair, and print its public key
     Keygen {
         /// A name for the venue folder's secrets/NAME.key, or a path that ends in .key
@@ -59,8 +66,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Action(command) => actions::run(command).await,
             Command::View(command) => views::run(command).await.map(|()| ExitCode::SUCCESS),
             Command::Operator { command, sending } => operator::run(command, sending).await,
+            Command::Oracle(args) => oracle::run(args).await,
             Command::Link(args) => link::run(args).await,
             Command::Authorise(args) => authorise::run(args).await,
+            Command::Mcp(args) => mcp::run(args).await,
             Command::Keygen { name, dir } => {
                 let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;

@@ -15,6 +15,7 @@ pub mod recall;
 mod reference;
 mod sheet;
 mod signers;
+mod timeline;
 mod trace;
 
 use std::process::ExitCode;

@@ -65,6 +65,10 @@ pub struct Session {
 }
 
 impl VenueDir {
+    pub fn folder(&self) -> Folder {
+        Folder::new(&self.path)
+    }
+
     pub fn key_file(&self, name: &str) -> PathBuf {
         if name.ends_with(".key") { name.into() } else { Folder::new(&self.path).sender_key(name) }
     }

@@ -88,11 +88,12 @@ pub fn show(answer: Answer) -> io::Result<()> {
                     it.offered_per_s.to_string(),
                     format!("{}%", it.cost_percent),
                     it.share_per_s.to_string(),
+                    it.left_per_s.to_string(),
                     if it.limited { "yes" } else { "no" }.into(),
                 ]
             };
             table(
-                ["class", "offered", "of list price", "share", "held to it"],
+                ["class", "offered", "of list price", "share", "left", "held to it"],
                 usage.classes.into_iter().map(row),
             )
         }
@@ -127,6 +128,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::FundingRates { funding_rates } => super::market::show_rates(funding_rates),
         Answer::Trades { trades } => super::market::show_trades(trades),
         Answer::Days { days: candles } | Answer::Candles { candles } => super::market::show_candles(candles),
+        Answer::Grants { grants, .. } => super::grants::show(grants),
         Answer::Signers { signers } => signers.iter().try_for_each(|it| print(hex::encode(it.address.0))),
         Answer::Details { details } => detail_lines(details).into_iter().try_for_each(print),
         Answer::Accounts { accounts, .. } => table(

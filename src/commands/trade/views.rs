@@ -41,6 +41,14 @@ pub enum Command {
     Margin(OfAccount),
     /// Show an account's fees, if its owner has its own
     Fees(OfAccount),
+    /// List an account's grants, with their limits and how much of them is used
+    Grants {
+        /// List those that you hold as an agent instead, on every account
+        #[arg(long)]
+        mine: bool,
+        #[command(flatten)]
+        of: OfAccount,
+    },
     /// List the accounts that you own
     Accounts(Venue),
     /// List an account's open orders
@@ -169,6 +177,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Fills { from, of } => {
             return fills(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account), from).await;
+        }
+        Command::Grants { mine, of } => {
+            let account = (!mine).then_some(AccountId(of.on.account));
+            return super::grants::list(of.venue.login(DEFAULT_TRADER).await?, account).await;
         }
         Command::Accounts(venue) => return accounts(venue.login(DEFAULT_TRADER).await?).await,
         Command::History(args) => return super::history::run(args).await,

@@ -2,7 +2,7 @@
 
 use tidewater_client::Sender;
 use tidewater_hyperliquid::{PATH, Token, Wallet};
-use tidewater_types::{Action, Effect};
+use tidewater_types::Effect;
 
 use super::ALICE;
 
@@ -13,6 +13,6 @@ pub async fn link(alice: &Sender) -> (String, Wallet) {
     let Effect::Registered { sender: agent } = alice.execute(token.mint()).await.unwrap().effect else {
         panic!()
     };
-    alice.execute(Action::Grant { account: ALICE, agent, markets: vec![], expires: None }).await.unwrap();
+    alice.grant_in_full(ALICE, agent).await.unwrap();
     (format!("{PATH}/{token}"), wallet)
 }

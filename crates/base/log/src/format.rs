@@ -5,8 +5,8 @@
 //! that is already synced. The CRC also covers the segment's number and the record's offset, so what a
 //! reused file held before never passes for a record.
 //!
-//! A segment is a file `log-NUMBER` of 8 MiB, written ahead, and then overwritten in place and reused. A
-//! sector is 4,096 bytes.
+//! A segment is a file `log-NUMBER` of 8 MiB, written ahead or reserved, and then overwritten in place and
+//! reused. A sector is 4,096 bytes.
 //!
 //! | where | content |
 //! |---|---|

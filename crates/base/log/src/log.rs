@@ -19,7 +19,7 @@ use crate::sync_time::SyncTime;
 const MIN_SPARE_FILES: usize = 3;
 /// No file is made ahead with fewer segments free. What is left is for records, of this log and of others on the disk.
 const MIN_FREE_SEGMENTS: u64 = 8;
-/// Groups this large are a burst, which has better uses for the disk than making files ahead of need.
+/// Groups this large are a burst, which has better uses for the disk than making files ahead of need, or writing zeros.
 const BUSY_GROUP_BYTES: usize = 24 << 10;
 /// The most room that a group starts with. It is sized by the last, so that it is rarely moved.
 const MAX_RESERVED_BYTES: usize = 256 << 10;
@@ -340,13 +340,15 @@ impl Log {
         {
             self.preparing = Some((self.chores.write(&file_name(file), 0, vec![0; SECTOR_BYTES]), file));
         }
-        let wanted = if self.typical_group_bytes > BUSY_GROUP_BYTES { 1 } else { MIN_SPARE_FILES };
+        let is_busy = self.typical_group_bytes > BUSY_GROUP_BYTES;
+        let wanted = if is_busy { 1 } else { MIN_SPARE_FILES };
         let is_wanted = self.preparing.is_none() && self.spare_files.len() < wanted;
         let free_segments = is_wanted.then(|| self.free_segments());
         self.is_disk_full = free_segments.is_some_and(|free| free < LAST_FREE_SEGMENTS);
         if free_segments >= Some(MIN_FREE_SEGMENTS) {
-            let file = self.new_file();
-            self.preparing = Some((self.chores.prepare(&file_name(file), self.disk.segment_bytes()), file));
+            let (file, make) = (self.new_file(), if is_busy { Disk::reserve } else { Disk::prepare });
+            self.preparing =
+                Some((make(&mut *self.chores, &file_name(file), self.disk.segment_bytes()), file));
         }
         if self.spare_files.len() > self.most_spare_files
             && let Some(file) = self.spare_files.pop_front()

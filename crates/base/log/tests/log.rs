@@ -308,6 +308,23 @@ fn a_log_of_version_4_opens_whole() {
     }
 }
 
+#[test]
+fn only_a_busy_log_does_without_zeros_ahead_of_it() {
+    let reserved_files = |group_bytes: usize| {
+        let disk = FakeDisk::default();
+        let (mut log, ..) = open(disk.handle());
+        for number in 0..100u64 {
+            log.append(&(number, vec![0u8; group_bytes]));
+            log.sync();
+            disk.settle();
+            log.poll().unwrap();
+        }
+        disk.reserved_files()
+    };
+    assert_eq!(reserved_files(8 << 10), 0);
+    assert!(reserved_files(40 << 10) > 20);
+}
+
 /// A queue that fails once it is asked for a file that is larger than the free space. Small writes still fit.
 struct NearlyFull {
     disk: Box<dyn Disk>,

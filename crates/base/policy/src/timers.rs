@@ -70,8 +70,9 @@ pub struct Timers {
     /// How long a node that is stopping goes on working after it has passed its duties on.
     pub linger_us: Micros,
 
-    /// About half the time that a watermark takes to come round. Each block waits on the one two before it,
-    /// so anything shorter makes short and long blocks alternate, and takes wait for the long ones.
+    /// No block is shorter, however soon its watermarks come.
+    pub least_block_us: Micros,
+    /// About half the time that a watermark takes to come round. A leader's blocks last this long until it has timed that.
     pub shortest_block_us: Micros,
     /// A block with nothing in it lasts this long.
     pub idle_block_us: Micros,
@@ -86,7 +87,8 @@ impl Timers {
 
     pub fn new(pace_us: Micros, round_trip_us: Micros) -> Self {
         let heartbeat_us = (2 * pace_us).max(8_000);
-        let shortest_block_us = round_trip_us.max(2 * pace_us).max(10_000);
+        let least_block_us = (2 * pace_us).max(10_000);
+        let shortest_block_us = round_trip_us.max(least_block_us);
         let longest_block_us = (3 * round_trip_us).max(4 * pace_us).max(200_000);
         let lane_patience_us = 90_000 + round_trip_us + 4 * pace_us;
         Self {
@@ -117,6 +119,7 @@ impl Timers {
             copy_check_us: 40_000 + 2 * round_trip_us + 10 * pace_us,
             unavailable_us: 1_000_000 + 3 * round_trip_us,
             linger_us: 200_000 + 4 * round_trip_us + 10 * pace_us,
+            least_block_us,
             shortest_block_us,
             idle_block_us: shortest_block_us.max(100_000),
             longest_block_us,
@@ -154,7 +157,8 @@ impl Timers {
         let shortest_block_us = self.shortest_block_us.max(sync_us * 7 / 4).min(longest_block_us);
         let idle_block_us = self.idle_block_us.max(shortest_block_us);
         let silence_us = self.silence_us + 2 * sync_us;
-        Self { shortest_block_us, idle_block_us, longest_block_us, silence_us, ..self }
+        let least_block_us = shortest_block_us;
+        Self { least_block_us, shortest_block_us, idle_block_us, longest_block_us, silence_us, ..self }
     }
 
     /// For this long after a seal, a leader may hand over. At a long pace no successor would be in time

@@ -102,14 +102,14 @@ fn a_sound_gateway_is_kept_and_the_second_is_left_alone() {
 fn even_a_quiet_senders_cancel_goes_to_the_second_when_the_first_freezes() {
     let seen = run([Gateway { runs_ms: (0, 1), ..NEAR }, FAR], 1_000, 30);
     assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 80), "{:?}", seen.copies_ms);
-    assert!(matches!(seen.ending, Some((..6_100, Step::Leave(Line::First, _)))));
+    assert!(matches!(seen.ending, Some((FAULT_MS..6_100, Step::Swap))));
 }
 
 #[test]
 fn a_cancel_goes_to_the_second_when_the_first_answers_pings_but_has_no_blocks() {
     let seen = run([Gateway { cut_off: true, ..NEAR }, FAR], 1_000, 30);
     assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 130), "{:?}", seen.copies_ms);
-    assert!(matches!(seen.ending, Some((..6_200, Step::Leave(Line::First, _)))));
+    assert!(matches!(seen.ending, Some((FAULT_MS..6_200, Step::Swap))));
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn an_order_follows_as_soon_when_the_first_freezes_or_says_that_it_is_cut_off() 
     for first in [Gateway { runs_ms: (0, 1), ..NEAR }, Gateway { cut_off: true, ails: true, ..NEAR }] {
         let seen = run_kind(false, [first, FAR], 1_000, 30);
         assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 80), "{:?}", seen.copies_ms);
-        assert!(matches!(seen.ending, Some((..6_100, Step::Leave(Line::First, _)))));
+        assert!(matches!(seen.ending, Some((FAULT_MS..6_100, Step::Swap))));
     }
 }
 
@@ -159,19 +159,15 @@ fn a_client_that_keeps_pausing_as_its_pings_leave_keeps_a_sound_gateway() {
 }
 
 #[test]
-fn a_gateway_that_limps_is_left_within_two_seconds() {
+fn a_gateway_that_limps_is_turned_from_within_two_seconds() {
     for runs_ms in [(100, 900), (10, 70), (10, 80), (20, 150)] {
         let seen = run([Gateway { runs_ms, ..NEAR }, FAR], 100, 30);
-        assert!(
-            matches!(seen.ending, Some((..7_000, Step::Leave(Line::First, _)))),
-            "{runs_ms:?}: {:?}",
-            seen.ending
-        );
+        assert!(matches!(seen.ending, Some((FAULT_MS..7_000, Step::Swap))), "{runs_ms:?}: {:?}", seen.ending);
     }
 }
 
 #[test]
-fn a_busy_gateway_is_left_only_for_one_that_is_less_busy() {
+fn a_busy_gateway_is_turned_from_only_for_one_that_is_less_busy() {
     let left = |is_second_busy| {
         let pair = |busy_ms| {
             [
@@ -179,9 +175,16 @@ fn a_busy_gateway_is_left_only_for_one_that_is_less_busy() {
                 Gateway { busy_ms: if is_second_busy { busy_ms } else { 0 }, ..FAR },
             ]
         };
-        (100..200).filter(|&ms| matches!(run(pair(ms), 300, 150).ending, Some((_, Step::Leave(..))))).count()
+        (100..200).filter(|&ms| run(pair(ms), 300, 150).ending.is_some()).count()
     };
     assert!(left(false) >= 90 && left(true) <= 10, "{} and {} of 100", left(false), left(true));
+}
+
+#[test]
+fn gateways_that_are_both_swamped_get_few_more_pings_than_sound_ones() {
+    let pings = |busy_ms| run([NEAR, FAR].map(|it| Gateway { busy_ms, ..it }), 1_000, 30 + busy_ms).pings;
+    let (calm, swamped) = (pings(0), (300..320).map(pings).sum::<usize>() / 20);
+    assert!(swamped <= 2 * calm, "{swamped} against {calm}");
 }
 
 #[test]
@@ -208,9 +211,70 @@ fn a_late_cancel_costs_two_more_pings_each_time_that_its_wait_doubles() {
     }
 }
 
+/// The steps other than pings, until a gateway is left, if the nearer one is as `sick` for so long from the fault.
+fn steps_around(sick: Gateway, for_ms: u64) -> Vec<(u64, Step)> {
+    let (mut pair, mut is_swapped) = (Pair::new(0, 2_000 * MS), false);
+    pair.second_opened(0);
+    let (mut pongs, mut steps) = (Vec::<(u64, bool)>::new(), Vec::new());
+    let sickness = FAULT_MS..FAULT_MS + for_ms;
+    for ms in 0..4 * FAULT_MS {
+        for (_, is_near) in pongs.extract_if(.., |&mut (at_ms, _)| at_ms <= ms) {
+            let line = if is_near == is_swapped { Line::Second } else { Line::First };
+            let ails = is_near && sick.ails && sickness.contains(&ms);
+            pair.pong(ms * MS, line, Pong { height: Height(ms / 25), ails });
+        }
+        while let Some(step) = pair.poll(ms * MS) {
+            match step {
+                Step::Ping(line) if (line == Line::First) == is_swapped => {
+                    pongs.push((FAR.answers_at(ms), false))
+                }
+                Step::Ping(_) => pongs.push((sick.answers_at(ms).min(sickness.end.max(ms + 1)), true)),
+                Step::Swap => (is_swapped, _) = (!is_swapped, steps.push((ms, step))),
+                Step::Leave(..) => return [steps, vec![(ms, step)]].concat(),
+            }
+        }
+    }
+    steps
+}
+
+const SICK: [Gateway; 3] = [
+    Gateway { ails: true, ..NEAR },
+    Gateway { runs_ms: (0, 1), ..NEAR },
+    Gateway { runs_ms: (10, 150), ..NEAR },
+];
+
+#[test]
+fn a_short_fault_costs_no_connection_and_the_client_goes_back() {
+    for sick in SICK {
+        let steps = steps_around(sick, 1_950);
+        assert!(
+            matches!(steps[..], [(FAULT_MS..7_000, Step::Swap), (7_000..9_000, Step::Swap)]),
+            "{steps:?}"
+        );
+    }
+}
+
+#[test]
+fn a_gateway_that_stays_unwell_is_replaced_as_the_spare() {
+    for sick in SICK {
+        let steps = steps_around(sick, 60_000);
+        assert!(
+            matches!(steps[..], [(FAULT_MS..7_000, Step::Swap), (..9_000, Step::Leave(Line::Second, _))]),
+            "{steps:?}"
+        );
+    }
+}
+
 #[test]
 fn a_nearer_second_becomes_the_first() {
     assert!(matches!(run([FAR, NEAR], 100, 30).ending, Some((_, Step::Swap))));
+}
+
+#[test]
+fn what_is_unanswered_follows_to_a_nearer_second() {
+    let seen = run([FAR, NEAR], 10, 30);
+    let (swap_ms, _) = seen.ending.unwrap();
+    assert_eq!(seen.copies_ms, [swap_ms; 5]);
 }
 
 #[test]

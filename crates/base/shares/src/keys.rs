@@ -84,6 +84,7 @@ impl Rivals {
     }
 
     /// Notes a key. `None` if it is the only one.
+    #[inline(always)]
     pub fn note(&mut self, now: Period, key: &mut KeyRow, is_owner: bool, figures: &Figures) -> Option<Part> {
         key.is_flooding &= now.since(key.seen) <= 1;
         if is_owner {

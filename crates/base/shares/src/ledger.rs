@@ -143,6 +143,10 @@ impl Venue {
         ))
     }
 
+    pub fn has_flooders(&self) -> bool {
+        self.floods.as_ref().is_some_and(|it| !it.flooders.is_empty())
+    }
+
     /// The latest that a copy can have arrived.
     #[inline]
     fn stamp_ms(&self, offer: &Offer) -> u64 {

@@ -63,6 +63,9 @@ pub struct Terms {
     pub budgets: Budgets,
     /// The longest gap between blocks that the venue allows itself. Times that depend on distances are parts of it.
     pub stall_ms: u32,
+    /// See [`Fix::FloodLeavesNoRoom`](tidewater_types::fixes::Fix). Only [`Shares::advance`] reads it, so it is not stored.
+    #[borsh(skip)]
+    pub flood_leaves_no_room: bool,
 }
 
 impl Terms {

@@ -64,8 +64,9 @@ impl Ledger {
         let (before_per_ms, per_ms) = (venue.terms.capacity_per_ms(), terms.capacity_per_ms());
         let served = per_ms * (now_ms - venue.now_ms).min(MEMORY_MS) as i64;
         venue.excess = (venue.excess - served).clamp(0, per_ms * MOST_EXCESS_MS);
-        venue.has_room =
-            venue.excess <= if venue.has_room { CHEAP_EXCESS.min(per_ms * CHEAP_EXCESS_MS) } else { 0 };
+        let cheap = if venue.has_room { CHEAP_EXCESS.min(per_ms * CHEAP_EXCESS_MS) } else { 0 };
+        // A flooder takes all that it is given. That runs on credit, so the excess does not show it.
+        venue.has_room = venue.excess <= cheap && !(terms.flood_leaves_no_room && venue.has_flooders());
         (venue.now_ms, venue.terms) = (now_ms, terms);
         venue.history.note_capacity(now_ms, before_per_ms, per_ms);
         if per_ms < before_per_ms {
@@ -104,7 +105,7 @@ impl Ledger {
         self.review_floods(false);
         let venue = &mut self.venue;
         let (per_ms, mut owed) = (venue.terms.capacity_per_ms(), venue.owed);
-        if venue.floods.as_ref().is_some_and(|it| !it.flooders.is_empty()) {
+        if venue.has_flooders() {
             owed[Class::Take as usize] += per_ms * span_ms;
         }
         venue.arrears = venue.arrears.clamp(-per_ms * MOST_SPARE_MS, per_ms * MOST_ARREARS_MS);

@@ -14,7 +14,7 @@ const COMMIT_MS: u64 = 2;
 const STEADY_MS: Range<u64> = 2_000..6_000;
 
 fn terms(capacity: u32) -> Terms {
-    Terms { capacity, budgets: Policy::default().budgets, stall_ms: 250 }
+    Terms { capacity, budgets: Policy::default().budgets, stall_ms: 250, flood_leaves_no_room: true }
 }
 
 fn cancel(holder: u32) -> Offer {
@@ -354,7 +354,8 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
     for seed in 0..400 {
         let random = &mut Random::seed_from_u64(seed);
         let mut pick = |values: &[u32]| *values.choose(random).unwrap();
-        let (mut shares, mut twin, mut now_ms) = (Shares::default(), Shares::default(), seed % 2 * START_MS);
+        let (mut shares, mut sibling, mut now_ms) =
+            (Shares::default(), Shares::default(), seed % 2 * START_MS);
         let mut terms = terms(1_000);
         for _ in 0..300 {
             now_ms += u64::from(pick(&[0, 1, 1, 2, 2, 2, 7, 30, 30, 100, 400, 2_500, u32::MAX]));
@@ -362,7 +363,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                 terms.capacity = pick(&[0, 1, 50, 1_000, 1_000, 2_000_000, u32::MAX]);
                 terms.stall_ms = pick(&[0, 880, u32::MAX]);
             }
-            [&mut shares, &mut twin].into_iter().for_each(|it| it.advance(now_ms, terms));
+            [&mut shares, &mut sibling].into_iter().for_each(|it| it.advance(now_ms, terms));
             for _ in 0..pick(&[0, 3, 40]) {
                 let holder = pick(&[2, 2, 2, 3, 4, 5, 6]);
                 let offer = Offer {
@@ -378,7 +379,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                     ..cancel(holder)
                 };
                 let extra = pick(&[0, 0, 0, 9, 32_767, if terms.capacity == u32::MAX { 1 << 26 } else { 0 }]);
-                let [said, twins] = [&mut shares, &mut twin].map(|it| {
+                let [said, siblings] = [&mut shares, &mut sibling].map(|it| {
                     let said = (it.judge(offer), it.room(offer), it.figures());
                     it.charge(offer, extra);
                     if offer.class == Class::Take && said.1 < extra {
@@ -386,11 +387,11 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                     }
                     said
                 });
-                assert_eq!(said, twins, "seed {seed}");
+                assert_eq!(said, siblings, "seed {seed}");
             }
             if pick(&[0, 0, 1]) == 1 {
-                twin = borsh::from_slice(&codec::encode(&twin)).unwrap();
-                assert_eq!(shares.checksum(), twin.checksum(), "seed {seed}");
+                sibling = borsh::from_slice(&codec::encode(&sibling)).unwrap();
+                assert_eq!(shares.checksum(), sibling.checksum(), "seed {seed}");
             }
         }
     }

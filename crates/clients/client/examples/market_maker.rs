@@ -13,13 +13,14 @@ use tidewater_client::{Client, Error, Options};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
+use tidewater_types::orders::Ladder;
 use tidewater_types::query::MarketView;
 use tidewater_types::query::market::Ticker;
-use tidewater_types::{AccountId, Action, Order, Price, Side, Size, TimeInForce};
+use tidewater_types::{AccountId, Action, Price, Side, Size};
 
 const HALF_SPREAD_TICKS: i64 = 5;
 const QUOTE_EVERY: Duration = Duration::from_millis(100);
-const DEAD_MAN_MS: u64 = 15_000;
+const DISCONNECT: Duration = Duration::from_secs(15);
 
 #[derive(Parser)]
 pub struct Args {
@@ -49,7 +50,6 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
     let sender = client.login(keys::read(&folder.sender_key(&args.name))?).await?;
     let listing = sender.markets().await?.into_iter().find(|market| market.spec.symbol == args.market);
     let MarketView { id: market, spec, .. } = listing.context("no such market")?;
-    let cancel_all = Action::CancelAll { account: None, market: Some(market), agent: None };
 
     // The stream takes up where the query left off, so every fill is counted once.
     let view = sender.account(account).await?;
@@ -57,6 +57,7 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
     let from = tidewater_types::Height(view.height.0 + 1);
     let mut stream = sender.subscribe(Topic::Account(account), Some(from)).await?;
 
+    sender.cancel_on_disconnect(DISCONNECT).await?;
     let (mut stop, mut rounds) = (std::pin::pin!(stop), tokio::time::interval(QUOTE_EVERY));
     rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     loop {
@@ -74,34 +75,23 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
             }
             _ = &mut stop => break,
             _ = rounds.tick() => {
-                // A cancel-all removes any quote that overtakes it, so the quotes wait for its outcome.
-                let guards = [Action::DeadMan { at: Some(client.now() + DEAD_MAN_MS) }, cancel_all.clone()];
-                sender.execute_all(guards).await;
                 match sender.tickers(Some(market)).await {
                     // An outage costs rounds, and no more.
                     Err(Error::Unreachable(_)) => {}
-                    tickers => _ = sender.execute_all(quotes(account, &tickers?[0], spec.min_size, position)).await,
+                    tickers => _ = sender.execute(quotes(account, &tickers?[0], spec.min_size, position)).await,
                 }
             }
         }
     }
-    sender.execute(cancel_all).await?;
-    sender.execute(Action::DeadMan { at: None }).await?;
+    sender.execute(Action::CancelAll { account: None, market: Some(market), agent: None }).await?;
+    sender.keep_on_disconnect().await?;
     Ok(position)
 }
 
-fn quotes(account: AccountId, ticker: &Ticker, size: Size, position: i64) -> [Action; 2] {
+/// One message sets both sides. A quote whose price has not changed keeps its place in the queue.
+fn quotes(account: AccountId, ticker: &Ticker, size: Size, position: i64) -> Action {
     let lean = (position / i64::from(size.0)).clamp(-HALF_SPREAD_TICKS, HALF_SPREAD_TICKS);
-    [(Side::Buy, -HALF_SPREAD_TICKS), (Side::Sell, HALF_SPREAD_TICKS)].map(|(side, away)| {
-        Action::Place(Order {
-            account,
-            market: ticker.market,
-            side,
-            time_in_force: TimeInForce::PostOnly,
-            reduce_only: false,
-            self_trade: Default::default(),
-            price: Price(ticker.mark.0.saturating_add_signed((away - lean) as i32)),
-            size,
-        })
-    })
+    let [bids, asks] = [-HALF_SPREAD_TICKS, HALF_SPREAD_TICKS]
+        .map(|away| vec![(Price(ticker.mark.0.saturating_add_signed((away - lean) as i32)), size)]);
+    Action::Quote(Ladder { account, market: ticker.market, bids, asks, cancels_only: false }.into())
 }

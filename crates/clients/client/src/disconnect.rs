@@ -170,20 +170,36 @@ impl Sender {
             loop {
                 let key = self.client().fresh_key();
                 match self.ask_if_finalized(Duration::ZERO).await {
-                    Some(is_finalized) => return (!is_finalized).then_some(key),
-                    None => backoff.wait().await,
+                    Err(refusal) if may_pass(&refusal) => backoff.wait().await,
+                    answer => return answer.map(|is_finalized| (!is_finalized).then_some(key)),
                 }
             }
         };
         let answer = time::timeout(self.client().link.options.patience, asking).await;
-        answer.map_err(|_| Refusal::Invalid(NOT_SAID.into()))
+        answer.map_err(|_| Refusal::Invalid(NOT_SAID.into()))?
+    }
+
+    /// Waits until the venue has said which switch it keeps. A guess could share one with another client.
+    async fn learn_which(&self, covers: &Covers) {
+        let (mut backoff, mut max_age) = (Backoff::new(), ASK_EVERY);
+        while let Err(refusal) = self.ask_if_finalized(max_age).await {
+            max_age = Duration::ZERO;
+            if may_pass(&refusal) {
+                _ = covers.send_replace(Ok(0));
+                backoff.wait().await;
+            } else {
+                _ = covers.send_replace(Err(refusal));
+                time::sleep(ASK_EVERY).await;
+            }
+        }
+        _ = covers.send_replace(Ok(0));
     }
 
     /// Each renewal leaves on time, whatever became of the others: the venue keeps the one with the greatest key. One is
     /// dropped once the time that it would set has passed. If the last in flight comes to nothing, the next does not wait its turn.
     async fn renew(self, timeout: Duration, covers: Covers, armed: Arc<Armed>) {
         if !armed.plain.load(Relaxed) {
-            self.ask_if_finalized(ASK_EVERY).await;
+            self.learn_which(&covers).await;
         }
         let (mut in_flight, mut decided, mut backoff) = (FuturesUnordered::new(), 0, Backoff::new());
         let (mut due, mut has_own) = (time::Instant::now(), false);

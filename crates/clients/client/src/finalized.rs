@@ -7,13 +7,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_types::client::Verdict;
+use tidewater_types::grants::Delegation;
 use tidewater_types::orders::{AWAITS_FINALIZE, ClientSwitch};
-use tidewater_types::{Entry, Refusal};
+use tidewater_types::{AccountId, Entry, Outcome, Refusal, SenderId};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::fate::may_pass;
 use crate::watch::Copy;
-use crate::{Sender, session};
+use crate::{Error, Failure, Sender, session};
 
 pub const ASK_EVERY: Duration = Duration::from_secs(5);
 /// Why a gateway of 0.5.0 closes the connection. Any other end of it is no answer.
@@ -24,7 +26,7 @@ const UNKNOWN_ACTION: &str = "a frame is not a request";
 pub struct Finalized {
     is_known: AtomicBool,
     /// When the last question was put, and its answer.
-    asked: Mutex<Option<(Instant, Option<bool>)>>,
+    asked: Mutex<Option<(Instant, Result<bool, Refusal>)>>,
 }
 
 impl Sender {
@@ -32,46 +34,62 @@ impl Sender {
         self.client().shared.finalized.is_known.load(Relaxed)
     }
 
-    /// `None` if the venue does not say. A question that was put within `max_age` is not put again.
-    pub(crate) async fn ask_if_finalized(&self, max_age: Duration) -> Option<bool> {
+    /// A refusal that [may pass](may_pass) means that the venue did not say. A question that was put within `max_age` is not put again.
+    pub(crate) async fn ask_if_finalized(&self, max_age: Duration) -> Result<bool, Refusal> {
         let (Finalized { is_known, asked }, called) = (&self.client().shared.finalized, Instant::now());
         let mut asked = asked.lock().await;
-        if !self.is_finalized() && asked.is_none_or(|(put, _)| put + max_age <= called) {
-            let put = Instant::now();
-            let answer =
-                timeout(self.client().link.options.silence, Box::pin(self.probe())).await.ok().flatten();
-            is_known.store(answer == Some(true), Relaxed);
-            *asked = Some((put, answer));
+        if let Some((put, answer)) = &*asked
+            && (self.is_finalized() || *put + max_age > called)
+        {
+            return answer.clone();
         }
-        asked.and_then(|(_, answer)| answer)
+        let put = Instant::now();
+        let answer = timeout(self.client().link.options.silence, Box::pin(self.probe())).await;
+        let answer = answer.ok().flatten().unwrap_or(Err(Refusal::Unavailable));
+        is_known.store(answer == Ok(true), Relaxed);
+        // A lasting refusal is this sender's alone.
+        if answer.as_ref().err().is_none_or(may_pass) {
+            *asked = Some((put, answer.clone()));
+        }
+        answer
+    }
+
+    /// Grants all markets with no limits, and the right to set leverage. Before `finalize` every grant has that right, and none
+    /// can say so.
+    pub async fn grant_in_full(&self, account: AccountId, agent: SenderId) -> Result<Outcome, Failure> {
+        let may_set_leverage = self.ask_if_finalized(Duration::ZERO).await != Ok(false);
+        self.execute(Delegation { may_set_leverage, ..Delegation::new(account, agent) }.into()).await
     }
 
     pub(crate) async fn await_finalize(&self) {
         while !self.is_finalized() {
             sleep(ASK_EVERY).await;
-            self.ask_if_finalized(ASK_EVERY).await;
+            _ = self.ask_if_finalized(ASK_EVERY).await;
         }
     }
 
     /// Disarms this client's switch, which has never been armed.
-    async fn probe(&self) -> Option<bool> {
+    async fn probe(&self) -> Option<Result<bool, Refusal>> {
         let (client, link) = (self.client(), &self.client().link);
         let secret = link.keys.borrow().by_sender.get(&self.id())?.clone();
         let (connection, reader, writer) =
             session::greet(link, &link.connection(None).await.endpoint).await.ok()?;
         let asking = async {
-            connection.login(&secret).await?.ok()?;
+            if let Err(reason) = connection.login(&secret).await? {
+                return Some(Err(Refusal::Invalid(Error::Login(reason).to_string())));
+            }
             let action = ClientSwitch { client: client.shared.number, at: None }.into();
             let entry = Entry { sender: self.id(), key: client.fresh_key(), action };
             match Copy::send(connection.clone(), entry)?.verdict().await {
-                Verdict::Outcome { .. } => Some(true),
-                Verdict::Refused(Refusal::Invalid(why)) if why == AWAITS_FINALIZE => Some(false),
+                Verdict::Outcome { .. } => Some(Ok(true)),
+                Verdict::Refused(Refusal::Invalid(why)) if why == AWAITS_FINALIZE => Some(Ok(false)),
+                Verdict::Refused(refusal) => Some(Err(refusal)),
                 _ => None,
             }
         };
         tokio::select! {
             answer = asking => answer,
-            Err(end) = connection.read(reader) => end.to_string().contains(UNKNOWN_ACTION).then_some(false),
+            Err(end) = connection.read(reader) => end.to_string().contains(UNKNOWN_ACTION).then_some(Ok(false)),
             _ = connection.write(writer) => None,
         }
     }

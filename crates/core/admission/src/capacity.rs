@@ -2,16 +2,19 @@
 //! leader's seals commit its figure.
 //!
 //! A message passes two stages that can be full. The first is *replication*: workers, links and disks. The second is the
-//! executors. Each is judged by the same rule, in [`stage`], and the slower sets the capacity.
+//! executors. Each is judged by the same rule, in [`stage`], and the slower sets the capacity. Both know what the venue has
+//! [`carried`], which tells a stall from an overload.
 
+mod carried;
 mod onset;
 mod stage;
 mod standing;
 
 use tidewater_types::Micros;
 
+use self::carried::Carried;
 use self::stage::{Report, Stage};
-use crate::seconds;
+use crate::{Offers, seconds};
 
 /// With two paces more, the backlog that a full stage is held to.
 const TARGET_US: Micros = 2_000;
@@ -26,6 +29,8 @@ pub struct Load {
     /// How long a message that is admitted now would wait for the executors, and to be replicated.
     pub backlog_us: Micros,
     pub workers_us: Micros,
+    /// If this replica's workers have lately said.
+    pub offers: Option<Offers>,
     /// The cost that the executors run. What the engine refuses counts at its list price.
     pub done_per_s: u32,
     /// For how much of the time they are busy.
@@ -39,6 +44,7 @@ pub struct CapacityFinder {
     stepped_us: Micros,
     /// When the venue was last seen not to throttle.
     unthrottled_us: Option<Micros>,
+    carried: Carried,
     replication: Stage,
     executors: Stage,
     /// The last leader's figure, until the next step.
@@ -48,12 +54,29 @@ pub struct CapacityFinder {
 impl CapacityFinder {
     pub fn new(pace_us: Micros) -> Self {
         let [replication, executors] = [(); 2].map(|()| Stage::new(TARGET_US + 2 * pace_us));
-        Self { stepped_us: 0, unthrottled_us: None, replication, executors, inherited_per_s: None }
+        let carried = Carried::default();
+        Self { stepped_us: 0, unthrottled_us: None, carried, replication, executors, inherited_per_s: None }
     }
 
     /// Carries on from the figure that the last leader `committed`.
     pub fn take_over(&mut self, committed: Option<u32>) {
         self.inherited_per_s = committed;
+    }
+
+    /// The cost that the executors run in a second of being busy, while they set a limit. What the engine refuses has not raised it.
+    ///
+    /// After a stall that speed rises only as fast as the executors are given work, and the pacer goes by it. So it is no less than
+    /// what they have carried.
+    pub fn executors_per_s(&self) -> Option<f64> {
+        let carried_per_s = self.carried.proven_per_s().unwrap_or(0.0);
+        self.executors.is_limiting().then(|| self.executors.tried_per_s().max(carried_per_s))
+    }
+
+    /// The cost a second that the venue has carried, while it is offered no more and has no limit. A stall does not lower it.
+    pub fn carried_per_s(&self) -> Option<f64> {
+        self.carried
+            .proven_per_s()
+            .filter(|_| !self.replication.is_limiting() && !self.executors.is_limiting())
     }
 
     pub fn note_seal(&mut self, now_us: Micros) {
@@ -70,16 +93,19 @@ impl CapacityFinder {
             let is_replications = self.replication.is_limiting() || load.workers_us > 0;
             if is_replications { &mut self.replication } else { &mut self.executors }.limit_to(per_s.into());
         }
-        let done_per_s = f64::from(load.done_per_s);
+        let (done_per_s, span_s) = (f64::from(load.done_per_s), seconds(span_us.min(LONGEST_STEP_US)));
+        self.carried.note_load(seconds(span_us), span_s, load.offers, done_per_s);
         let replication = Report {
             now_us,
-            span_s: seconds(span_us.min(LONGEST_STEP_US)),
+            span_s,
             backlog_us: load.workers_us,
             // A link that has no queue says nothing of how much more it would carry.
             busy_part: None,
             work_per_s: (done_per_s, done_per_s),
             is_throttling: load.is_throttling,
             is_flood: load.is_throttling && self.unthrottled_us.is_some_and(|it| now_us < it + FRESH_US),
+            usual_per_s: self.carried.usual_per_s(),
+            is_in_doubt: self.carried.is_in_doubt(),
         };
         let executors = Report {
             backlog_us: load.backlog_us,
@@ -89,6 +115,13 @@ impl CapacityFinder {
             ..replication
         };
         let figures_per_s = [self.replication.step(replication), self.executors.step(executors)];
-        figures_per_s.into_iter().flatten().map(|per_s| per_s as u32).min()
+        let least_per_s = self.carried.least_useful_per_s();
+        let figure_per_s =
+            figures_per_s.into_iter().flatten().map(|per_s| per_s.max(least_per_s) as u32).min();
+        self.carried.note_result(
+            figure_per_s.or(load.committed_per_s).is_some(),
+            self.replication.backlog_s().max(self.executors.backlog_s()),
+        );
+        figure_per_s
     }
 }

@@ -53,6 +53,8 @@ pub struct Forecast {
     excess_s: f64,
     /// This worker's heavy batches wait for the executors.
     pub is_queued: bool,
+    /// Heavy batches have lately waited at this worker, for links or disks.
+    pub is_holding: bool,
     /// Its links do not carry all that would otherwise be light.
     pub are_links_narrow: bool,
     pub classes: [Outlook; 4],

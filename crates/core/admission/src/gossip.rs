@@ -5,7 +5,7 @@ use tidewater_types::{Class, HolderId, Micros, SenderId, codec};
 
 use crate::Offer;
 use crate::curve::Curve;
-use crate::twins::Twins;
+use crate::duplicates::Duplicates;
 
 /// The most of a peer's past that may arrive all at once and still count.
 const BUNCH_US: Micros = 50_000;
@@ -124,13 +124,35 @@ impl Demand {
     }
 }
 
+/// What a primary needs of its workers' [`Demand`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Offers {
+    /// At list prices, with what was refused.
+    pub per_s: u32,
+    /// The summed weight of those that sent in about the last 0.6 s, once for each class that they sent in.
+    pub crowd: u32,
+}
+
+impl Offers {
+    /// One shard's, from what its worker's [`tick`](crate::Admission::tick) returned.
+    pub fn of_shard(demand: &[u8]) -> Option<Self> {
+        let Demand { offered_per_s, crowds, .. } = Demand::decode(demand)?;
+        let crowd = crowds.into_iter().fold(0, u64::saturating_add).try_into().unwrap_or(u32::MAX);
+        Some(Self { per_s: offered_per_s.iter().sum::<f64>() as u32, crowd })
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self { per_s: self.per_s.saturating_add(other.per_s), crowd: self.crowd.saturating_add(other.crowd) }
+    }
+}
+
 /// The same shard on another replica.
 #[derive(Default)]
 pub struct Peer {
     /// How far the time that its reports cover has run ahead of ours.
     ahead_us: Micros,
     heard_us: Micros,
-    pub twins: Twins,
+    pub duplicates: Duplicates,
 }
 
 impl Peer {

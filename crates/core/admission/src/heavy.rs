@@ -77,6 +77,8 @@ impl Sending {
             0 if forecast.are_links_narrow => 0.0,
             // Seals pass heavy lanes in an overload, which must not hold up a class that keeps to its guarantee.
             0 if outlook.is_overloaded && forecast.is_untried() => modest_per_s,
+            // A flood passes for a while after the first figure. It must not then go round its own batches that wait here.
+            0 if outlook.is_overloaded && forecast.is_holding => modest_per_s,
             // A crowd's first large messages all pass before any of them has been throttled.
             0 if outlook.is_overloaded => {
                 return f64::from(offer.cost) > LEAD.max(FLOOR_LEAD_S * modest_per_s.max(floor_per_s));

@@ -73,12 +73,16 @@ impl Holder {
     /// are little work, and each worker has as much room for them as all have for those.
     #[inline]
     pub fn pass_pull(&mut self, now_us: Micros, outlook: &Outlook) -> Result<(), f64> {
-        let per_s = (outlook.leeway - 1.0) / outlook.leeway * self.rate_per_s(now_us, outlook);
         match self.pulls.ahead_us(now_us + SAVED_PULLS_US) {
-            0 => self.pulls.fill(now_us, 1, per_s.ceil() as u64),
+            0 => self.pulls.fill(now_us, 1, self.pulls_per_s(now_us, outlook).into()),
             wait_us => return Err(seconds(wait_us)),
         }
         Ok(())
+    }
+
+    #[inline]
+    pub fn pulls_per_s(&self, now_us: Micros, outlook: &Outlook) -> u32 {
+        ((outlook.leeway - 1.0) / outlook.leeway * self.rate_per_s(now_us, outlook)).ceil() as u32
     }
 
     #[inline]
@@ -277,9 +281,9 @@ impl Rows<'_> {
 
     /// Another worker has passed so much that this one passed too.
     #[inline]
-    pub fn note_twins(&mut self, cost: u32) {
-        self.holder.meter.twins.add(cost);
-        self.key.iter_mut().for_each(|key| key.twins.add(cost));
+    pub fn note_duplicates(&mut self, cost: u32) {
+        self.holder.meter.duplicates.add(cost);
+        self.key.iter_mut().for_each(|key| key.duplicates.add(cost));
     }
 
     #[inline]

@@ -13,6 +13,7 @@ mod capacity;
 mod costs;
 mod curve;
 mod door;
+mod duplicates;
 mod forecast;
 mod gossip;
 mod heavy;
@@ -29,7 +30,6 @@ mod shedder;
 mod tally;
 mod throttled;
 mod transit;
-mod twins;
 mod window;
 
 use std::collections::BTreeMap;
@@ -41,18 +41,18 @@ use tidewater_types::{Class, HolderId, Micros, REPLICAS, Shard};
 use averages::Averages;
 pub use capacity::{CapacityFinder, Load};
 use costs::Costs;
+pub use duplicates::Duplicate;
 use forecast::{Forecast, Outlook};
+pub use gossip::Offers;
 use gossip::{Demand, Peer};
 use holders::{Holders, Rows};
 pub use lateness::Lateness;
 pub use offer::Offer;
 use peers::Outgoing;
-use report::AdmittedTotal;
 use restrictions::Restrictions;
 pub use shedder::Shedder;
 use throttled::Throttled;
 pub use transit::Transit;
-pub use twins::Twin;
 
 /// A smaller share gets no ration.
 const LEAST_RATIONED_PER_S: f64 = 300.0;
@@ -95,9 +95,6 @@ pub struct Admission {
     siblings: BTreeMap<Shard, (Micros, Demand)>,
     throttled: Throttled,
     averages: Averages,
-    /// By class: what became of the cost that this worker was offered, here or in the engine.
-    admitted_total: [AdmittedTotal; 4],
-    throttled_total: [u64; 4],
     costs: Costs,
 }
 
@@ -123,8 +120,6 @@ impl Admission {
             siblings: BTreeMap::new(),
             throttled: Throttled::default(),
             averages: Averages::default(),
-            admitted_total: Default::default(),
-            throttled_total: [0; 4],
             costs: Costs::new(),
         }
     }
@@ -147,6 +142,11 @@ impl Admission {
     /// Says how long the oldest batch of this worker's heavy lane has waited for its commit.
     pub fn set_heavy_wait(&mut self, wait_us: Micros) {
         self.forecast.is_queued = wait_us > self.queued_us;
+    }
+
+    /// Says whether heavy batches have lately waited at this worker, for links or disks.
+    pub fn set_holding(&mut self, is_holding: bool) {
+        self.forecast.is_holding = is_holding;
     }
 
     /// While they are, every holder that is over its floor is heavy.
@@ -173,13 +173,13 @@ impl Admission {
             Ok(admitted)
         });
         // The operator's views add up all workers, so only the first that a copy was given to shows it.
-        match verdict {
-            Err(_) if offer.is_repeat && !offer.is_pull => {
-                self.show_throttled(now_us, offer.holder, offer.class, 0)
-            }
-            _ if offer.is_repeat || offer.is_pull => {}
-            Ok(_) => self.admitted_total[offer.class as usize].pass(offer.cost),
-            Err(_) => self.show_throttled(now_us, offer.holder, offer.class, offer.cost),
+        if verdict.is_err() && !offer.is_pull {
+            self.throttled.note(
+                now_us,
+                offer.holder,
+                offer.class,
+                if offer.is_repeat { 0 } else { offer.cost },
+            );
         }
         verdict
     }
@@ -204,7 +204,10 @@ impl Admission {
         };
         if let Err(wait_s) = verdict {
             rows.note_throttle(now_us);
-            let ration_per_s = ration_per_s(now_us, &rows, outlook);
+            let ration_per_s = match offer.is_pull {
+                true => rows.holder.pulls_per_s(now_us, outlook),
+                false => ration_per_s(now_us, &rows, outlook),
+            };
             let weight = rows.holder.weight.units;
             let rate_per_s = (self.level_per_s(now_us, offer.class) * f64::from(weight)).max(1.0) as u32;
             return Err(Throttle {
@@ -234,7 +237,7 @@ impl Admission {
         self.outgoing.count(now_us, &mut rows, &offer);
         rows.note_throttle(now_us);
         let per_s = ration_per_s(now_us, &rows, &self.forecast.classes[class as usize]);
-        self.show_throttled(now_us, holder, class, copies);
+        self.throttled.note(now_us, holder, class, copies);
         Ration { sender, class, share_per_s: (self.share_per_s(now_us, holder, class) as u32).max(1), per_s }
     }
 
@@ -255,15 +258,13 @@ impl Admission {
         self.refusing[class as usize] =
             (now_us + LIMITED_US, f64::from(rate_per_s) / f64::from(row.weight.units));
         if is_own {
-            self.admitted_total[class as usize].refuse(cost);
-            self.show_throttled(now_us, holder, class, cost);
+            self.throttled.note(now_us, holder, class, cost);
         }
     }
 
     /// Takes in that the engine has throttled copies which this worker passed, though they have outcomes.
     pub fn note_throttled(&mut self, now_us: Micros, Shed { holder, class, copies, .. }: Shed) {
-        self.admitted_total[class as usize].refuse(copies);
-        self.show_throttled(now_us, holder, class, copies);
+        self.throttled.note(now_us, holder, class, copies);
     }
 
     /// Takes in that the engine has cut takes, to show it. Their list prices may fit, and then none is refused.
@@ -274,12 +275,6 @@ impl Admission {
     /// Takes in what messages cost beyond their list price, to show it.
     pub fn note_cost(&mut self, bill: Bill) {
         self.costs.note(bill);
-    }
-
-    #[inline]
-    fn show_throttled(&mut self, now_us: Micros, holder: HolderId, class: Class, cost: u32) {
-        self.throttled_total[class as usize] += u64::from(cost);
-        self.throttled.note(now_us, holder, class, cost);
     }
 
     fn is_limited(&self, now_us: Micros, class: Class) -> bool {

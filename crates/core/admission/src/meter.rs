@@ -63,9 +63,9 @@ pub struct Meter {
     /// How long the last had in each of the two half windows before this one.
     earlier_waits_us: Pair<u32>,
     pub passed: Passed,
-    /// What this worker passed, and the twins of that which others passed.
+    /// What this worker passed, and the duplicates of that which others passed.
     passed_here: Pair<u32>,
-    pub twins: Pair<u32>,
+    pub duplicates: Pair<u32>,
     /// A copy has been refused since the last that passed.
     pub is_flooding: bool,
 }
@@ -78,7 +78,7 @@ impl Meter {
         if halves > 0 {
             self.demand.shift(halves);
             self.passed_here.shift(halves);
-            self.twins.shift(halves);
+            self.duplicates.shift(halves);
             self.waited_us.shift(halves);
             self.earlier_waits_us.shift(halves);
             self.earlier_waits_us.young = if halves == 1 { self.last_wait_us } else { 0 };
@@ -117,7 +117,7 @@ impl Meter {
     /// This worker's part of the rate: that of the copies which come here, and the parts of the workers that pass the same keys.
     #[inline]
     pub fn part(&self) -> f64 {
-        let workers = 1.0 + self.twins.old as f32 / self.passed_here.old.max(1) as f32;
+        let workers = 1.0 + self.duplicates.old as f32 / self.passed_here.old.max(1) as f32;
         f64::from((workers * self.lately[1].max(1.0) / self.lately[0]).min(1.0))
     }
 

@@ -9,7 +9,7 @@ use crate::forecast::Outlook;
 use crate::gossip::{Demand, Usage, Used};
 use crate::holders::{Rows, Source};
 use crate::tally::Tally;
-use crate::{Admission, Offer, Twin, seconds};
+use crate::{Admission, Duplicate, Offer, seconds};
 
 /// The least time between two steps of the forecast. It grows with the shards, which all hear from each other.
 const STEP_US: Micros = 5_000;
@@ -61,8 +61,8 @@ impl Admission {
     }
 
     /// Takes a copy off the next report `from` a replica, whose batch has shown it.
-    pub fn note_twin(&mut self, from: ReplicaId, twin: Twin) {
-        self.peers.get_mut(from.index()).into_iter().for_each(|peer| peer.twins.add(twin));
+    pub fn note_duplicate(&mut self, from: ReplicaId, duplicate: Duplicate) {
+        self.peers.get_mut(from.index()).into_iter().for_each(|peer| peer.duplicates.add(duplicate));
     }
 
     /// Takes in another replica's [`take_usage`](Self::take_usage). Bytes that don't decode are ignored.
@@ -73,28 +73,28 @@ impl Admission {
         else {
             return;
         };
-        let mut twins = mem::take(&mut peer.twins);
+        let mut duplicates = mem::take(&mut peer.duplicates);
         if !peer.is_timely(now_us, usage.span_us.min(longest_us)) {
             return;
         }
-        let mut restricted_twins = None;
+        let mut restricted_duplicates = None;
         for (holder, sender, mut cost) in usage.restricted() {
-            let twins = restricted_twins.get_or_insert_with(|| twins.clone());
+            let duplicates = restricted_duplicates.get_or_insert_with(|| duplicates.clone());
             for class in [Class::Make, Class::Take] {
-                cost -= sender.map_or(0, |sender| twins.take(sender, class, cost).cost);
+                cost -= sender.map_or(0, |sender| duplicates.take(sender, class, cost).cost);
             }
             self.restrictions.charge(now_us, holder, sender, cost);
         }
         for mut used in usage.used.into_iter().map(Used::unpack) {
-            let overlap = twins.take(used.sender, used.class, used.cost);
+            let overlap = duplicates.take(used.sender, used.class, used.cost);
             used.cost -= overlap.cost;
             let mut rows =
                 self.holders[used.class as usize].rows(used.holder, used.sender, &self.forecast.policy);
             rows.count(now_us, &used, Source::Peer);
-            rows.note_twins(overlap.own);
+            rows.note_duplicates(overlap.own);
         }
         for (class, holders) in self.holders.iter_mut().enumerate() {
-            holders.windows.count_quiet(usage.quiet[class].saturating_sub(twins.left[class]));
+            holders.windows.count_quiet(usage.quiet[class].saturating_sub(duplicates.left[class]));
         }
     }
 

@@ -32,15 +32,12 @@ impl Admission {
         }
     }
 
-    /// Adds levels, load and the busiest holders to `status`. The counters are this worker's own, and
-    /// the gauges describe the whole venue.
+    /// Adds levels, load and the busiest holders to `status`. They describe the whole venue, but for what each holder was refused here.
     pub fn report(&self, now_us: Micros, status: &mut Status) {
         status.add("admission_capacity_per_s", &[], self.forecast.capacity_per_s().into());
         status.add("admission_ceiling_per_s", &[], self.forecast.policy.capacity.into());
         for class in Class::ALL {
             let (index, labels) = (class as usize, [("class", class.name())]);
-            status.add("admission_admitted_total", &labels, self.admitted_total[index].shown as f64);
-            status.add("admission_throttled_total", &labels, self.throttled_total[index] as f64);
             status.add("admission_offered_per_s", &labels, self.forecast.offered_per_s[index]);
             status.add("admission_admitted_per_s", &labels, self.forecast.admitted_per_s[index]);
             status.add("admission_level_per_s", &labels, self.level_per_s(now_us, class));
@@ -82,25 +79,6 @@ impl Admission {
         }
         status.holders.extend(loads.into_values());
         status.holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
-    }
-}
-
-/// What was passed, less what the engine then refused. A counter must not fall, so a refusal is taken off what passes next.
-#[derive(Clone, Copy, Default)]
-pub struct AdmittedTotal {
-    shown: u64,
-    refused: u64,
-}
-
-impl AdmittedTotal {
-    #[inline]
-    pub fn pass(&mut self, cost: u32) {
-        let taken_off = self.refused.min(cost.into());
-        (self.shown, self.refused) = (self.shown + u64::from(cost) - taken_off, self.refused - taken_off);
-    }
-
-    pub fn refuse(&mut self, cost: u32) {
-        self.refused += u64::from(cost);
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! It decides nothing itself. A worker's throttle names a *ration*, which lets a little more than the share through.
 //! The worker is told of every refused copy, so no demand is hidden.
+//!
+//! A refused mass quote goes on as a pull, which is as long. So pulls have a ration too, once a worker has throttled one.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -35,6 +37,14 @@ struct Flood {
     /// When a copy last passed, or the ration began.
     passed_us: Micros,
     unreported: u32,
+    pulls: Pulls,
+}
+
+#[derive(Default)]
+struct Pulls {
+    per_s: u32,
+    until_us: Micros,
+    passed: Bucket,
 }
 
 impl Flood {
@@ -72,7 +82,17 @@ impl Shedder {
             let wait_us = (1_000 * Micros::from(terms.retry_after_ms)).max(LEAST_RETRY_US);
             ration.passed.forgive_after(came_us + SAVED_US + wait_us);
         }
-        if terms.ration_per_s > 0 && !cause.is_pull && self.rations.len() < MAX_RATIONS {
+        if terms.ration_per_s > 0 && cause.is_pull {
+            let Some(Flood { pulls, .. }) = self.rations.get_mut(&(cause.sender, cause.class)) else {
+                return;
+            };
+            if now_us >= pulls.until_us {
+                pulls.passed.fill(now_us + RATION_US, 0, 1);
+            }
+            // A quarter more passes, so that the worker still decides.
+            (pulls.per_s, pulls.until_us) =
+                (terms.ration_per_s.saturating_add(terms.ration_per_s.div_ceil(4)), now_us + RATION_US);
+        } else if terms.ration_per_s > 0 && self.rations.len() < MAX_RATIONS {
             // The throttle shows that it has nothing saved.
             let mut passed = Bucket::default();
             passed.fill(came_us + SAVED_US, 1, terms.ration_per_s.into());
@@ -86,6 +106,7 @@ impl Shedder {
                 passed,
                 passed_us: came_us,
                 unreported: 0,
+                pulls: Pulls::default(),
             };
             let ration = self.rations.entry((cause.sender, cause.class)).or_insert(new);
             ration.set_terms(now_us, terms);
@@ -131,6 +152,18 @@ impl Shedder {
                 Err(Throttle { retry_after_ms: wait_us.div_ceil(1000) as u32, ..ration.terms })
             }
         }
+    }
+
+    /// Whether a mass quote that has just been [refused](Self::judge) may go on as a pull.
+    #[inline]
+    pub fn passes_pull(&mut self, now_us: Micros, sender: SenderId) -> bool {
+        let flood = self.rations.get_mut(&(sender, Class::Make));
+        let Some(pulls) = flood.map(|it| &mut it.pulls).filter(|it| now_us < it.until_us) else {
+            return true;
+        };
+        let passes = pulls.passed.ahead_us(now_us + RATION_US) == 0;
+        pulls.passed.fill(now_us, passes.into(), pulls.per_s.into());
+        passes
     }
 
     /// Hands over what has been refused, every few milliseconds, and ends the rations that have run out.

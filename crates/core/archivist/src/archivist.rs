@@ -69,7 +69,7 @@ pub struct Archivist {
     events: Vec<Event>,
     out: Outbox,
     reported: Report,
-    /// The queue of snapshots and input.
+    /// The queue of the archive's input.
     disk: Box<dyn Disk>,
     /// For listing and filling the shelves, which may take long.
     shelves: Box<dyn Disk>,
@@ -186,7 +186,7 @@ impl Archivist {
 
     /// Lets the replica `me` leave the index to others at so many messages a second.
     pub fn with_indexers(mut self, me: ReplicaId, layout: &Layout, heavy_per_s: u64) -> Self {
-        self.indexers = Some(Indexers::new(me, layout, heavy_per_s));
+        self.indexers = Some(Indexers::new(me, layout, heavy_per_s, &self.newest));
         self
     }
 
@@ -333,7 +333,8 @@ impl Archivist {
         self.history.poll(&mut *self.disk, completed, is_surging)?;
         self.given.poll(now_us)?;
         let stored = self.snapshots.stored_total;
-        self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
+        self.snapshots.queue.hold(is_surging);
+        self.snapshots.settle(completed, &self.history, now_us)?;
         if self.snapshots.stored_total > stored {
             self.shelves.shelve();
         }
@@ -426,7 +427,10 @@ impl Archivist {
             }
         }
         if self.conditions.is_serving && !self.is_surging(now_us) {
-            self.reader.index(self.newest.height, self.history.awaited_of_index, is_resting, now_us);
+            let can_wait = self.indexers.as_ref().is_some_and(Indexers::can_wait);
+            if !(can_wait && self.reader.is_wanted_for_reads(now_us)) {
+                self.reader.index(self.newest.height, self.history.awaited_of_index, is_resting, now_us);
+            }
         }
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
         let lender_us = self.snapshot_server.poll(&self.snapshots, &*self.disk.files(), context);

@@ -59,8 +59,13 @@ fn needs_the_index(query: &Query) -> bool {
     }
 }
 
+/// An answer that was meant for an earlier run of this replica must find no taker.
+fn first_id(newest: &BlockHeader) -> u64 {
+    newest.time << 16
+}
+
 impl Indexers {
-    pub fn new(me: ReplicaId, layout: &Layout, heavy_per_s: u64) -> Self {
+    pub fn new(me: ReplicaId, layout: &Layout, heavy_per_s: u64, newest: &BlockHeader) -> Self {
         let region = |replica: ReplicaId| layout.regions[replica.index()];
         // The first replicas lead, and upload.
         let mut order: Vec<_> = ReplicaId::all().collect();
@@ -75,12 +80,12 @@ impl Indexers {
             heavy_per_s,
             recent: Default::default(),
             has_been_heavy: false,
-            newest: Height(0),
+            newest: newest.height,
             indexed: (0, 0),
             lags: BTreeMap::new(),
             say_us: 0,
             passed_on: BTreeMap::new(),
-            next_id: 0,
+            next_id: first_id(newest),
             early: Vec::new(),
         }
     }
@@ -95,8 +100,7 @@ impl Indexers {
         }
         self.has_been_heavy |= *messages >= self.heavy_per_s;
         self.newest = header.height;
-        // An answer that was meant for an earlier run of this replica must find no taker.
-        self.next_id = self.next_id.max(header.time << 16);
+        self.next_id = self.next_id.max(first_id(header));
     }
 
     fn lag(&self) -> u64 {
@@ -109,6 +113,11 @@ impl Indexers {
         let standing = |replica, lag| (lag, self.order.iter().position(|&it| it == replica));
         let is_better = |&(&other, &(lag, _)): &_| standing(other, lag) < standing(self.me, self.lag());
         self.recent.1 >= self.heavy_per_s && self.lags.iter().filter(is_better).count() >= INDEXERS
+    }
+
+    /// Whether this index has what it put off still to do, and nobody is waiting for that.
+    pub fn can_wait(&self) -> bool {
+        self.recent.1 < self.heavy_per_s && self.stand_in().is_some()
     }
 
     /// Who answers in this replica's place, if any does.

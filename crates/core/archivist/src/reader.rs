@@ -39,6 +39,10 @@ const KEYS_PER_ERRAND: usize = 2;
 /// The longest wait for one answer of the store.
 const FETCH_US: Micros = 2_000_000;
 const INDEX_EVERY_US: Micros = 100_000;
+/// A turn of the index may take ten times as long as a read. So one that can wait does, for so long after each read,
+const AFTER_A_READ_US: Micros = 50_000;
+/// and for so long in all.
+const LONGEST_INDEX_WAIT_US: Micros = 500_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Client {
@@ -85,6 +89,8 @@ pub struct ArchiveReader {
     allowance: Allowance,
     /// `None` while the index is having its turn.
     index_us: Option<Micros>,
+    /// When a job other than the index's last ended.
+    read_us: Option<Micros>,
     pub indexed: u64,
     /// See [`Index::whole_from`] and [`Index::local_from`]. `None` until the index has had a turn.
     indexed_from: Option<[u64; 2]>,
@@ -107,6 +113,7 @@ impl ArchiveReader {
             retries: VecDeque::new(),
             allowance: Allowance::default(),
             index_us: Some(0),
+            read_us: None,
             indexed: 0,
             indexed_from: None,
             index_needs_from: u64::MAX,
@@ -163,6 +170,12 @@ impl ArchiveReader {
         self.waiting.forget(Client::Node(peer));
     }
 
+    /// Whether an index that can wait should.
+    pub fn is_wanted_for_reads(&self, now_us: Micros) -> bool {
+        self.read_us.is_some_and(|read_us| now_us < read_us + AFTER_A_READ_US)
+            && self.index_us.is_some_and(|due_us| now_us < due_us + LONGEST_INDEX_WAIT_US)
+    }
+
     /// Gives the index a turn, if one is due. It writes the blocks up to `awaited` as soon as it has them.
     pub fn index(&mut self, newest: Height, awaited: u64, is_resting: bool, now_us: Micros) {
         if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
@@ -177,6 +190,7 @@ impl ArchiveReader {
         while let Some(Ran { client, done, job, reading }) = self.running.front().and_then(Pending::take) {
             self.running.pop_front();
             self.is_held_up = false;
+            self.read_us = self.read_us.max((client != Client::Index).then_some(now_us));
             *suspect = reading.as_ref().and_then(Reading::damaged).or(*suspect);
             match (self.fetches.as_mut().zip(reading.filter(Reading::wants_more)), job) {
                 (Some((fetches, reading)), Some(job)) if fetches.has_room_for(client) => {

@@ -88,7 +88,11 @@ impl SpaceWatch {
     }
 
     /// The disk is low below the reserve, and stays so until a quarter more than that is free.
-    pub fn note(&mut self, space @ Space { free_bytes, total_bytes }: Space, snapshot_bytes: u64) {
+    pub fn note(
+        &mut self,
+        space @ Space { free_bytes, total_bytes, lacks_inodes }: Space,
+        snapshot_bytes: u64,
+    ) {
         // The two that are stored shrink while no order runs, and would soon take that room back.
         self.snapshot_bytes =
             if self.is_low { self.snapshot_bytes.max(snapshot_bytes) } else { snapshot_bytes };
@@ -99,7 +103,11 @@ impl SpaceWatch {
         let is_low =
             free_bytes < reserve_bytes.saturating_add(if self.is_low { reserve_bytes / 4 } else { 0 });
         if is_low != self.is_low {
-            let news = if is_low { "the disk is nearly full" } else { "the disk has room again" };
+            let news = match is_low {
+                true if lacks_inodes => "the disk is nearly full: it has few inodes left",
+                true => "the disk is nearly full",
+                false => "the disk has room again",
+            };
             tracing::warn!(free_bytes, reserve_bytes, "{news}");
         }
         (self.space, self.is_low) = (Some(space), is_low);
@@ -134,10 +142,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_disk_with_few_inodes_left_is_nearly_full() {
+        for (inodes, is_low) in [([25, 10_000], true), ([5_000, 10_000], false), ([0, 0], false)] {
+            let mut watch = SpaceWatch::new(None);
+            watch.note(Space::new([3_900 << 20, 4_000 << 20], inodes), 0);
+            assert_eq!(watch.is_low, is_low, "{inodes:?}");
+        }
+    }
+
+    #[test]
     fn snapshots_that_shrink_while_orders_are_refused_make_no_room() {
         let mut watch = SpaceWatch::new(None);
         for (free_bytes, snapshot_bytes, is_low) in [(299, 100, true), (479, 10, true), (700, 10, false)] {
-            watch.note(Space { free_bytes, total_bytes: 800 }, snapshot_bytes);
+            watch.note(Space::new([free_bytes, 800], [0, 0]), snapshot_bytes);
             assert_eq!(watch.is_low, is_low, "{free_bytes} free");
         }
     }

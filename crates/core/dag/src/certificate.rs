@@ -1,7 +1,7 @@
 //! Finds the four receipts that prove a batch, in stored histories.
 //!
-//! An order's are in the history of the anchor that orders it. A cancel's may come a round trip later, which
-//! can be in the next block. If workers fail in that time, they come only once those are back. The anchor that ends
+//! They may come a round trip after the anchor that orders it, which can be in the next block.
+//! If workers fail in that time, they come only once those are back. The anchor that ends
 //! a lane always has them.
 
 use std::collections::VecDeque;

@@ -29,6 +29,6 @@ pub use certificate::{Certificate, Certificates, certificates_of_block};
 pub use cut::{Linked, assert_follows, batches, certified, moved, quorum_reaches, receipt};
 pub use history::{History, HistoryReader, HistoryWriter};
 pub use seal::needed_watermark;
-pub use sequencer::{Choices, Sequencer, Shards};
+pub use sequencer::{Choices, OpenBlock, Sequencer, Shards};
 pub use upgrade::RulesStage;
 pub use verify::Verifier;

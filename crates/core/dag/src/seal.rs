@@ -9,7 +9,7 @@
 //! |---|---|
 //! | complete | A seal states the time up to which every present worker's input is in the cut. A take with a later stamp waits for the next, so it runs after every cancel that arrived before it |
 //! | seal | Block *h* is sealed once the cut covers every present worker's watermark *h* − 2, and is complete past those watermarks. A message that arrived when *g* was the newest block is therefore in block *g* + 3 at the latest |
-//! | length | A block lasts at least the longest round trip, and 10 ms. An empty one lasts 100 ms. Whatever the watermarks say, none lasts over 200 ms, or three round trips if that is more |
+//! | length | A block lasts at least as long as its leader says, which is 10 ms or more. An empty one lasts 100 ms. Whatever the watermarks say, none lasts over 200 ms, or three round trips if that is more |
 //! | absent | No seal waits for a replica or a worker that has been silent for 80 ms. Nor for one whose watermark trails the others' by `90 ms + 4 × pace + round trip`, or 400 ms more on full machines, until it has kept up for twice that, or 300 ms if that is less. A worker gives its gateways 20 ms less |
 //! | clock | A worker whose newest time trails the others' by as much is taken to have a clock that is behind by that |
 //!
@@ -73,6 +73,8 @@ pub(crate) struct Coverage {
     /// Whether the open block holds all that it must.
     pub is_enough: bool,
     pub absent: Vec<u16>,
+    /// The place of the present worker that is furthest behind. It is only for the operator.
+    pub last: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -157,6 +159,9 @@ impl Watermarks {
         // A stamp this far ahead is of a leap that was never committed, or from before old rules set the clock back.
         let stamp = self.stamps.get(&needed).copied().filter(|&stamp| stamp <= anchor.time + 1_000);
         let has_reached = present.clone().all(|it| it.height >= needed);
+        let awaited = tracks.clone().filter(|(place, _)| self.tracker.waits_for(place));
+        let last =
+            awaited.min_by_key(|(_, it)| (it.height.min(needed), it.covered.time)).map(|(place, _)| place);
         let absent =
             tracks.filter(|(place, it)| it.newest().height.is_some() && !self.tracker.waits_for(place));
         Coverage {
@@ -164,6 +169,7 @@ impl Watermarks {
             is_enough: has_reached && stamp.is_none_or(|stamp| stamp <= complete)
                 || Bug::SealWithoutWatermarks.is_planted(),
             absent: absent.map(|(place, _)| place).collect(),
+            last,
         }
     }
 }

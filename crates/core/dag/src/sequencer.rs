@@ -2,7 +2,7 @@
 //!
 //! An anchor carries its cut, height, members and absent workers, and the constants that went into them, so
 //! no replica's own settings enter the order. All of that is a pure function of the DAG, but for the time and
-//! how far the leader held the cancel lanes.
+//! how far the leader held the lanes.
 
 use std::sync::Arc;
 
@@ -33,9 +33,9 @@ pub struct Choices<'a> {
     pub capacity: Option<u32>,
     pub blocked_ms: u32,
     pub clock: ClockState,
-    /// How far it would take each cancel lane, which is as far as its replica holds it, and each heavy lane, which is
-    /// as far as the executors have room for. The other lanes are not read.
-    pub cancels: &'a Cut,
+    /// How far it would take each lane. That is as far as its replica holds it, and for a heavy lane no further than the
+    /// executors have room for.
+    pub wanted: &'a Cut,
 }
 
 /// How many shards an anchor has.
@@ -51,6 +51,17 @@ impl Shards {
     pub fn of(anchor: &Anchor) -> Self {
         Self { open: anchor.cut.shards(), dealt: anchor.dealt() }
     }
+}
+
+/// What an anchor found of the block that was open before it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenBlock {
+    /// It has all that its seal must wait for.
+    pub has_watermarks: bool,
+    /// It has no batches, and no take waits for its seal.
+    pub is_idle: bool,
+    /// The place in the cut of the worker that its seal waits for most.
+    pub awaited: Option<u16>,
 }
 
 /// What one term's anchors hand on to each other.
@@ -117,7 +128,7 @@ impl Sequencer {
         own: &Vertex,
         linked: &Linked,
         choices: Choices,
-    ) -> Anchor {
+    ) -> (Anchor, OpenBlock) {
         history
             .iter()
             .map(|it| &**it)
@@ -147,7 +158,7 @@ impl Sequencer {
             anchor.time = parent.time;
             let complete = if parent.rules == Rules::V1 { parent.time } else { parent.seal.complete };
             self.seal(own, linked, complete, &mut anchor);
-            return anchor;
+            return (anchor, OpenBlock::default());
         }
         if anchor.rules >= Rules::V4 {
             anchor.time = anchor.time.max(parent.time);
@@ -160,7 +171,7 @@ impl Sequencer {
         }
         let mut furthest = anchor.cut.clone();
         if self.start == Start::Warm && may_order {
-            advance_lanes(parent, linked, choices.cancels, &mut anchor, &mut furthest);
+            advance_lanes(parent, linked, choices.wanted, &mut anchor, &mut furthest);
             self.open_lanes(own, linked, &mut anchor);
         }
         for (lane, _) in moved(parent, &anchor) {
@@ -186,7 +197,8 @@ impl Sequencer {
             let Choices { capacity, blocked_ms, clock, .. } = choices;
             anchor.seal = Seal { capacity, blocked_ms, clock, ..anchor.seal };
         }
-        anchor
+        let awaited = coverage.last.filter(|_| !coverage.is_enough);
+        (anchor, OpenBlock { has_watermarks: coverage.is_enough, is_idle, awaited })
     }
 
     /// Stored DAGs of rules 2 and 3 may set the clock back, at a seal that begins an epoch. Under rules 3 that block is
@@ -289,17 +301,16 @@ impl Sequencer {
     }
 }
 
-/// Orders go exactly as far as they are certified, and cancels at least as far. `furthest` also takes the heavy
-/// batches that are certified and held back.
-fn advance_lanes(parent: &Anchor, linked: &Linked, cancels: &Cut, anchor: &mut Anchor, furthest: &mut Cut) {
+/// Cancels and orders go at least as far as they are certified. `furthest` also takes the heavy batches that are
+/// certified and held back.
+fn advance_lanes(parent: &Anchor, linked: &Linked, wanted: &Cut, anchor: &mut Anchor, furthest: &mut Cut) {
     for (lane, _) in parent.cut.lanes() {
         let certified = certified(linked, lane, &parent.cut);
-        let chosen = cancels.tip(lane).unwrap_or_default();
-        let chosen = if anchor.constants.overlap || chosen.seq < certified.seq { chosen } else { certified };
+        let wanted = wanted.tip(lane).unwrap_or_default();
         let tip = match lane.kind {
-            LaneKind::Cancels if chosen.seq > certified.seq => chosen,
-            LaneKind::Heavy => chosen,
-            LaneKind::Cancels | LaneKind::Orders => certified,
+            _ if wanted.seq > certified.seq && anchor.overlaps(lane.kind) => wanted,
+            LaneKind::Heavy if wanted.seq < certified.seq => wanted,
+            _ => certified,
         };
         anchor.cut.raise(lane, tip);
         furthest.raise(lane, if tip.seq > certified.seq { tip } else { certified });

@@ -88,9 +88,9 @@ impl Verifier {
             clock,
             shards: Shards::of(anchor),
             stage: RulesStage::of(anchor),
-            cancels: &anchor.cut,
+            wanted: &anchor.cut,
         };
-        let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);
+        let (derived, _) = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);
         self.derived += 1;
         if derived.cut != anchor.cut {
             Err("its cut does not follow from its history".into())

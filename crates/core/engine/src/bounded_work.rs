@@ -161,8 +161,10 @@ fn reads_in_a_halt(seed: u64, crowd: usize) -> usize {
     let (first, lots) = (venue.open(11 * DOLLAR), rng.random_range(1..10));
     trade(&mut venue, first, MarketId(0), Side::Buy, 1);
     let chain = (0..links).map(|link| (21, MarketId(link), MarketId(link + 1), lots));
-    for (stake, short, long, lots) in chain.chain(std::iter::repeat_n((35, MarketId(0), main, 1), crowd)) {
-        let trader = venue.open(stake * i128::from(lots) * DOLLAR);
+    for (order_group, short, long, lots) in
+        chain.chain(std::iter::repeat_n((35, MarketId(0), main, 1), crowd))
+    {
+        let trader = venue.open(order_group * i128::from(lots) * DOLLAR);
         trade(&mut venue, trader, short, Side::Sell, lots);
         trade(&mut venue, trader, long, Side::Buy, lots);
     }

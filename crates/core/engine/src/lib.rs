@@ -15,10 +15,10 @@
 //! | `keys` | What became of each recent key | Sender |
 //! | `markets` | Terms, marks, and a lot's margin | Market |
 //! | `accounts` | Balances, positions, margin and liquidation prices; the venue's own money | Account |
-//! | `access` | Senders, grants, freezes, dead-man switches and protection | Sender, account |
+//! | `access` | Senders, grants and their budgets, freezes, dead-man switches and protection | Sender, account |
 //! | `fences` | What cancels leave behind, and the one test of whether an order was stopped | Sender, account |
-//! | `books` | Resting orders, stops, matching and sweeps | Sender; the levels by market |
-//! | `risk` | Funding, liquidation, deleveraging and pledges | |
+//! | `books` | Resting orders, stops, matching, sweeps and the closing of positions | Sender; the levels by market |
+//! | `risk` | Funding, liquidation, deleveraging, pledges and the checks of loss limits | |
 //!
 //! An owner's fields are grouped by what they belong to: a holder's sender or account, a market, or the whole venue.
 //! Work that spans owners is a method of a *view* that borrows just those: `Ledger` moves money, `Trading` changes the
@@ -44,7 +44,9 @@
 //!
 //! To follow a message, start at `messages::intake`. Every entry may go through `Engine::commit`. Plain cancels and post-only
 //! orders mostly take `messages::direct`, which skips those of its steps that would do nothing. So a new step in `commit` needs a
-//! line there. A new check on orders goes in `books::place`, and `books::headroom` must say no wherever it could fail. Tests
+//! line there. `messages::burst` takes the same steps for many cancels at once.
+//!
+//! A new check on orders goes in `books::place`, and `books::headroom` must say no wherever it could fail. Tests
 //! compare an engine that takes its [`Shortcuts`] with one that takes none.
 
 mod access;
@@ -83,14 +85,14 @@ pub use snapshot::Snapshot;
 #[cfg(test)]
 extern crate self as tidewater_engine;
 #[cfg(test)]
+mod agreement;
+#[cfg(test)]
 mod bounded_work;
 #[cfg(test)]
 #[path = "../tests/engine/generate.rs"]
 mod generate;
 #[cfg(test)]
 mod layers;
-#[cfg(test)]
-mod twins;
 #[cfg(test)]
 #[expect(dead_code)]
 #[path = "../tests/engine/venue.rs"]

@@ -115,6 +115,15 @@ pub const RING_PASSES: u32 = sized(64, 2) as u32;
 pub const RING_DUST: i128 = 1_000;
 /// Positions that pay funding in one block.
 pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
+/// For each of a seal's two kinds of checks of accounts that have not traded in it. A step is a loss limit, or [`READS_PER_STEP`] positions.
+pub const LOSS_CHECK_STEPS: usize = sized(1024, 2);
+/// What a breach counts of them, with one more for each position.
+pub const STEPS_PER_BREACH: usize = 4;
+/// For the positions that the venue closes on request or after a breach. They are counted as for stops.
+pub const CLOSING_STEPS_PER_SEAL: u64 = sized(1 << 14, 40) as u64;
+/// A loss is counted from the highest equity of this period and so many before it.
+pub const LOSS_PERIOD_MS: u64 = sized(3_600_000, 200) as u64;
+pub const LOSS_PERIODS: u64 = 24;
 /// Orders removed and positions closed in delisted markets, in one block.
 pub const SETTLEMENT_STEPS_PER_BLOCK: usize = sized(1024, 3);
 /// A sweep of more orders than this kills them at once, and removes them afterwards.
@@ -167,6 +176,8 @@ pub const KEY_GRACE_MS: u64 = 2_000;
 pub const MAX_LEVELS_SHOWN: usize = 1 << 19;
 /// The most orders or grants in one answer.
 pub const PAGE: usize = sized(1000, 16);
+/// The most grants in one answer that says how much of them is used.
+pub const GRANTS_PAGE: usize = sized(100, 2);
 
 /// Whether an account that has `own` of the venue's `all` resting orders may add one. Once half of the room is used,
 /// it needs to have less than an equal part of what is left, so that no group of accounts can take all of it.

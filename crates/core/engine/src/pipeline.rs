@@ -1,24 +1,18 @@
-//! Loads what the coming messages will touch, while earlier ones run.
+//! Loads what the coming items will touch, so that their cache misses overlap.
 //!
-//! A message touches several cache lines, each found through the one before. It passes through one stage
-//! for each of those steps, in a group whose misses overlap with one another and with the work of other
-//! groups. The state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
+//! An item touches several cache lines, each found through the one before. A group of items passes through one stage
+//! for each of those steps, and then runs. That may move what was found, so a slot is only ever a guess. Nothing here
+//! changes any result.
+//!
+//! To *prefetch* a line is to ask for it, and to *fetch* it is to read it. AMD's processors drop a third of the prefetches in a long
+//! loop. So a line that is nearly always missing, and that no later stage reads, is also fetched, in a loop so short that those
+//! misses overlap too (`journal/dropped-prefetches.md`).
 
-use std::ops::Range;
+use crate::limits::sized;
 
 pub const STAGES: usize = 4;
-/// The messages in a group.
-pub const GAP: usize = 8;
-
-/// Enough for the groups in all stages and the one that runs, and a power of two.
-const NOTES: usize = ((STAGES + 1) * GAP).next_power_of_two();
-
-/// The places of the items that reach `stage` at this step.
-#[inline(always)]
-fn group<T>(items: &[T], step: usize, stage: usize) -> Range<usize> {
-    let end = |steps: usize| items.len().min(steps.saturating_sub(stage) * GAP);
-    end(step)..end(step + 1)
-}
+/// The items in a group. A miss costs about 24 ns among 8, and 6 among so many.
+const GROUP: usize = sized(64, 5);
 
 /// An item whose work touches the state `S`.
 pub trait Prefetch<S> {
@@ -35,26 +29,21 @@ pub fn pipeline<S, T: Prefetch<S>>(
     items: &[T],
     mut run: impl FnMut(&mut S, usize, &T, &T::Notes),
 ) {
-    let mut notes = [T::Notes::default(); NOTES];
-    for step in 0..items.len().div_ceil(GAP) + STAGES {
-        stage::<0, S, T>(state, items, step, &mut notes);
-        stage::<1, S, T>(state, items, step, &mut notes);
-        stage::<2, S, T>(state, items, step, &mut notes);
-        stage::<3, S, T>(state, items, step, &mut notes);
-        for at in group(items, step, STAGES) {
-            run(state, at, &items[at], &notes[at % NOTES]);
+    let mut notes = [T::Notes::default(); GROUP];
+    for (number, group) in items.chunks(GROUP).enumerate() {
+        stage::<0, S, T>(state, group, &mut notes);
+        stage::<1, S, T>(state, group, &mut notes);
+        stage::<2, S, T>(state, group, &mut notes);
+        stage::<3, S, T>(state, group, &mut notes);
+        for (at, (item, notes)) in group.iter().zip(&notes).enumerate() {
+            run(state, number * GROUP + at, item, notes);
         }
     }
 }
 
 #[inline(always)]
-fn stage<const N: usize, S, T: Prefetch<S>>(
-    state: &S,
-    items: &[T],
-    step: usize,
-    notes: &mut [T::Notes; NOTES],
-) {
-    for at in group(items, step, N) {
-        items[at].prefetch(state, N, &mut notes[at % NOTES]);
+fn stage<const N: usize, S, T: Prefetch<S>>(state: &S, group: &[T], notes: &mut [T::Notes; GROUP]) {
+    for (item, notes) in group.iter().zip(notes) {
+        item.prefetch(state, N, notes);
     }
 }

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_shares::{Shares, Terms};
 use tidewater_types::UnixMillis;
 use tidewater_types::clock::ClockState;
-use tidewater_types::seal::Seal;
+use tidewater_types::fixes::Fix;
+use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::venue::Policy;
 
 use crate::store::{FrozenSection, Reader, Section, Sum};
@@ -27,12 +28,13 @@ struct Sealed {
 }
 
 impl FairShares {
-    pub fn advance(&mut self, now: UnixMillis, policy: &Policy) {
+    pub fn advance(&mut self, now: UnixMillis, policy: &Policy, rules: Rules) {
         let Sealed { capacity, stall_ms, is_easing } = self.sealed;
         let capacity = policy.capacity.min(capacity.unwrap_or(u32::MAX));
         // A second of a clock that eases lasts for two.
         let capacity = if is_easing { capacity.saturating_mul(2) } else { capacity };
-        self.ledger.advance(now, Terms { capacity, budgets: policy.budgets, stall_ms });
+        let flood_leaves_no_room = rules.has(Fix::FloodLeavesNoRoom);
+        self.ledger.advance(now, Terms { capacity, budgets: policy.budgets, stall_ms, flood_leaves_no_room });
     }
 
     /// Its terms hold from the next commit.

@@ -1,11 +1,11 @@
 //! The differential test, with the limits that a venue has.
 
-#[path = "../src/twins/differential/mod.rs"]
+#[path = "../src/agreement/differential/mod.rs"]
 mod differential;
 #[path = "engine/generate.rs"]
 mod generate;
 #[expect(dead_code)]
-#[path = "../src/twins/rough.rs"]
+#[path = "../src/agreement/rough.rs"]
 mod rough;
 #[expect(dead_code)]
 #[path = "engine/venue.rs"]

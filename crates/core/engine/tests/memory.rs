@@ -57,7 +57,7 @@ fn a_book_of_a_steady_size_stops_growing_once_its_orders_have_turned_over() {
     assert!(turnovers[3..].iter().sum::<i64>() < 10 * RESTING as i64, "{turnovers:?}");
 }
 
-/// The first half fills the tables of idle stakes and positions to their bounds.
+/// The first half fills the tables of idle order groups and positions to their bounds.
 #[test]
 fn a_crowd_that_moves_from_market_to_market_leaves_only_its_open_positions_behind() {
     const MARKETS: u16 = 240;

@@ -57,7 +57,7 @@ impl Upstreams {
     /// It has sent nothing of what it was asked for, though there is more.
     pub fn give_up(&mut self, now_us: Micros, node: NodeId) {
         let peers = &mut self.group(node).peers;
-        peers.rank(node).inspect(|&rank| peers.bar(now_us, rank));
+        peers.rank(node).inspect(|&rank| peers.bar(now_us, rank, "it did not deliver what it was asked for"));
     }
 
     pub fn note_lack(&mut self, node: NodeId) {

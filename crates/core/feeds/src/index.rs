@@ -104,6 +104,8 @@ impl Body {
                 Ok(Record::Balance(change)) => accounts.push((change.account, place)),
                 Ok(Record::Fired(fired)) => accounts.push((fired.0.order.account, place)),
                 Ok(Record::IsolatedMargin(change)) => accounts.push((change.0.account, place)),
+                Ok(Record::Breach(breach)) => accounts.push((breach.0.account, place)),
+                Ok(Record::Closed(closed)) => accounts.push((closed.0.account, place)),
                 Ok(Record::Quoted(quoted)) => accounts.push((quoted.order.account, place)),
                 Ok(Record::Sweep(Sweep { sender: Some(sender), .. })) => swept.push((sender, place)),
                 Ok(_) => {}

@@ -87,7 +87,9 @@ impl Upstreams {
     /// The one in use does not deliver what it should have.
     pub fn give_up(&mut self, now_us: Micros) {
         let peers = &mut self.group.peers;
-        peers.current_rank().inspect(|&rank| peers.bar(now_us, rank));
+        peers
+            .current_rank()
+            .inspect(|&rank| peers.bar(now_us, rank, "it did not deliver what it was asked for"));
     }
 
     /// Picks the one to use. Returns the questions that will get no answer.

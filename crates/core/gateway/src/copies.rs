@@ -49,6 +49,8 @@ use crate::venue::Venue;
 use crate::{ConnectionId, shape};
 
 const PREFETCHED_NOTICES: usize = 64;
+/// Half the patience with a copy is this much more than a commit takes to be reported.
+const PATIENCE_MARGIN_MS: u64 = 18;
 
 pub struct Copies {
     pub pending: Pending,
@@ -138,7 +140,10 @@ impl Copies {
         let (Login { identity: Identity { holder, .. }, generation, .. }, alone, unread_us) =
             match self.accept(connection, &mut entry, overdue, is_cut, link.is_some(), cx) {
                 Ok(accepted) => accepted,
-                Err(refusal) => return self.refuse(connection, id, refusal, cx),
+                Err(refusal) => {
+                    self.tally.weigh(&entry.action, &Verdict::Refused(refusal.clone()));
+                    return self.refuse(connection, id, refusal, cx);
+                }
             };
         self.tally.received += 1;
         let is_typical = alone || entry.action.class() == Some(Class::Cancel);
@@ -226,17 +231,16 @@ impl Copies {
             entry.action.keep_only_cancels();
         }
         let waited_us = cx.pauses.unread_us(cx.now.mono_us, clock, entry);
-        while let Some(class) = entry.action.class()
+        if let Some(class) = entry.action.class()
             && let Err(throttle) = self.shedder.judge(
                 cx.now.mono_us,
                 Offer { waited_us, ..Offer::of(holder, entry, class) },
                 entry.key,
             )
+            && !(entry.action.keep_only_cancels() && self.shedder.passes_pull(cx.now.mono_us, entry.sender))
         {
-            if !entry.action.keep_only_cancels() {
-                self.tally.shed += 1;
-                return Err(self.full_disks.refusal(cx.now.mono_us, class, throttle));
-            }
+            self.tally.shed += 1;
+            return Err(self.full_disks.refusal(cx.now.mono_us, class, throttle));
         }
         let room = if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 };
         // Not `Invalid`, which tells a client that the message itself can never run.
@@ -266,10 +270,11 @@ impl Copies {
             Fate::Unseen => {
                 // While anchors are slow to commit, batches are slow to enter them.
                 let age_ms = cx.venue.clock(cx.now).unwrap_or(0).saturating_sub(time);
-                let time = time.saturating_sub(2 * age_ms.saturating_sub(cx.venue.patience_us / 2000));
+                let usual_ms = (cx.venue.patience_us / 2000).saturating_sub(PATIENCE_MARGIN_MS);
+                let time = time.saturating_sub(2 * age_ms.saturating_sub(usual_ms));
                 for ticket in self.pending.of_key(notice.sender, notice.key).collect::<Vec<_>>() {
                     let copy = self.pending.get(ticket).expect("just found");
-                    cx.routes.workers_of(copy.holder).unseen(ticket, copy, time, witness);
+                    cx.routes.unseen(cx.now.mono_us, ticket, copy, witness, time);
                 }
             }
             Fate::NeverRan | Fate::TooOld => {}
@@ -303,7 +308,7 @@ impl Copies {
                 && copy.stage != Stage::Acked
                 && matches!(fate, Fate::Ran { .. } | Fate::Committed { .. })
             {
-                cx.routes.workers_of(copy.holder).delivered(cx.now.mono_us, cx.venue.published(), copy);
+                cx.routes.delivered(cx.now.mono_us, cx.venue.published(), copy);
             }
             let verdict = match fate {
                 Fate::Ran { content, .. } | Fate::Committed { content }
@@ -412,6 +417,7 @@ impl Copies {
             return self.pending.remove(ticket);
         }
         self.tally.count(&verdict);
+        self.tally.weigh(&copy.entry.action, &verdict);
         if let Verdict::Outcome { duplicate: false, outcome } = verdict {
             self.tally.time(cx.now.mono_us, copy);
             self.late_throttles.note(copy, outcome.effect, cx);
@@ -436,8 +442,14 @@ impl Copies {
         }
     }
 
-    /// Sends what is waiting, followed by `watermark`. Returns when it must be called again, if soon.
-    pub fn poll(&mut self, watermark: Height, cx: &mut Context, out: &mut Outbox) -> Option<Micros> {
+    /// Sends what is waiting, followed by `watermark`, which it repeats every `repeat_us`. Returns when it must be called again, if soon.
+    pub fn poll(
+        &mut self,
+        watermark: Height,
+        repeat_us: Option<Micros>,
+        cx: &mut Context,
+        out: &mut Outbox,
+    ) -> Option<Micros> {
         let mut more = self.check_on_copies(cx);
         if !cx.venue.is_unconfirmed() {
             self.early.forget();
@@ -449,10 +461,11 @@ impl Copies {
         let has_blocks = cx.routes.executor().is_some() && cx.venue.is_live(cx.now);
         for (queue, workers) in self.queues.iter_mut().zip(&mut cx.routes.workers) {
             let workers = has_blocks.then_some(workers);
-            more |= queue.dispatch(cx.now.mono_us, workers, watermark, &mut self.pending, out);
+            more |= queue.dispatch(cx.now.mono_us, workers, watermark, repeat_us, &mut self.pending, out);
         }
         self.late_throttles.report(out);
         let lookups_at_us = self.send_lookups(cx, out);
-        if more { Some(cx.now.mono_us) } else { lookups_at_us }
+        let repeats_at_us = self.queues.iter().filter_map(|queue| queue.repeat_at_us(repeat_us));
+        if more { Some(cx.now.mono_us) } else { repeats_at_us.chain(lookups_at_us).min() }
     }
 }

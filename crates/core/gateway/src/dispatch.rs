@@ -24,6 +24,8 @@ pub struct Dispatch {
     shed: Vec<Shed>,
     /// The workers that wait for this gateway's watermarks, and the last that each was sent.
     marked: Vec<(NodeId, Option<Height>)>,
+    /// When the worker in use was last sent copies or a repeat, if there is such a worker.
+    marked_us: Option<Micros>,
     /// This turn's copies for workers other than the one in use.
     aside: Vec<(NodeId, Submission)>,
     /// Of the last attempt. It begins at random, so that no refusal of an earlier run's attempt is taken for this run's.
@@ -60,6 +62,7 @@ impl Dispatch {
             held,
             shed,
             marked,
+            marked_us: None,
             aside,
             serial: u32::from(shard) * SERIALS_PER_SHARD + serial % SERIALS_PER_SHARD,
             hedges: CopyBudget::new(SAVED_HEDGES, SAVED_HEDGES),
@@ -93,6 +96,7 @@ impl Dispatch {
         now_us: Micros,
         workers: Option<&mut Workers>,
         watermark: Height,
+        repeat_us: Option<Micros>,
         pending: &mut Pending,
         out: &mut Outbox,
     ) -> bool {
@@ -103,6 +107,7 @@ impl Dispatch {
         let shed = mem::take(&mut self.shed);
         let Some((rank, workers)) = workers.and_then(|it| Some((it.peers.current_rank()?, it))) else {
             while self.held.pop_front_if(|ticket| pending.get(*ticket).is_none()).is_some() {}
+            self.marked_us = None;
             return false;
         };
         let current = workers.peers.node(rank);
@@ -112,11 +117,15 @@ impl Dispatch {
         let mut submissions = self.take(now_us, rank, workers, pending);
         self.hedge(now_us, workers, pending);
         let more = !self.held.is_empty();
+        let is_repeat_due = self.repeat_at_us(repeat_us).is_some_and(|at_us| now_us >= at_us);
+        if is_repeat_due || !submissions.is_empty() || self.marked_us.is_none() {
+            self.marked_us = Some(now_us);
+        }
         for (worker, last) in &mut self.marked {
             let mut copies = if *worker == current { mem::take(&mut submissions) } else { Vec::new() };
             copies.extend(self.aside.extract_if(.., |(to, _)| to == worker).map(|(_, copy)| copy));
             let watermark = Some(last.filter(|_| more).unwrap_or(watermark));
-            if mem::replace(last, watermark) != watermark || !copies.is_empty() {
+            if mem::replace(last, watermark) != watermark || !copies.is_empty() || is_repeat_due {
                 out.send(*worker, ToWorker::Submit { copies, watermark, sent_us: now_us });
             }
         }
@@ -125,6 +134,10 @@ impl Dispatch {
             out.send(worker, ToWorker::Submit { copies, watermark: None, sent_us: now_us });
         }
         more
+    }
+
+    pub fn repeat_at_us(&self, repeat_us: Option<Micros>) -> Option<Micros> {
+        Some(self.marked_us? + repeat_us?)
     }
 
     /// The seal waits for a lane only while it shows watermarks, so they overlap when traffic moves.

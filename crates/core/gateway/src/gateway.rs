@@ -22,21 +22,22 @@ use tidewater_types::{
     SenderId, UnixMillis,
 };
 
-use crate::ailments::Ailments;
 use crate::copies::{Context, Copies};
 use crate::drain::Drain;
 use crate::feeds::{self, Feeds};
 use crate::freshness::Freshness;
-use crate::gait::GaitTeller;
+use crate::health_check::HealthCheck;
 use crate::jobs::{Claim, Finding, Purpose};
 use crate::limits::QUIET_PENDING;
 use crate::logins::{self, Logins};
 use crate::pauses::Pauses;
 use crate::pending::Pending;
 use crate::queries::{Queries, Question, Waiter};
+use crate::repeats::Repeats;
 use crate::routes::Routes;
 use crate::sessions::{STOPPING, Sessions};
 use crate::signatures::Signatures;
+use crate::stall_report::StallReporter;
 use crate::venue::Venue;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job};
@@ -48,7 +49,7 @@ pub struct Gateway {
     random: blake3::OutputReader,
     pauses: Pauses,
     venue: Venue,
-    ailments: Ailments,
+    health_check: HealthCheck,
     routes: Routes,
     /// The executor that has been asked to shadow the one in use.
     shadow: Option<NodeId>,
@@ -59,7 +60,8 @@ pub struct Gateway {
     logins: Logins,
     copies: Copies,
     watermarks: Watermarks,
-    gait: GaitTeller,
+    repeats: Repeats,
+    stall_report: StallReporter,
     queries: Queries,
     feeds: Feeds,
     jobs: Vec<Job>,
@@ -84,7 +86,7 @@ impl Gateway {
             certificates: Arc::new([certificate]),
             random,
             pauses: Pauses::default(),
-            ailments: Ailments::default(),
+            health_check: HealthCheck::default(),
             venue: Venue::new(&Timers::of(&layout)),
             routes: Routes::new(id, home, follower, &layout),
             shadow: None,
@@ -94,7 +96,8 @@ impl Gateway {
             logins: Logins::default(),
             copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed), ticket_seed as u32),
             watermarks: Watermarks::new(layout.pace_us),
-            gait: GaitTeller::new(home, &layout),
+            repeats: Repeats::new(Timers::of(&layout), 1),
+            stall_report: StallReporter::new(home, &layout),
             queries: Queries::new(query_seed),
             feeds: Feeds::default(),
             jobs: Vec::new(),
@@ -429,13 +432,13 @@ impl Gateway {
 
     /// Only the workers in use count. It may well trail at one that it is leaving.
     fn is_slow(&self) -> bool {
-        self.routes.workers.iter().filter_map(|it| it.current()).any(|it| self.ailments.is_slow_at(it))
+        self.routes.workers.iter().filter_map(|it| it.current()).any(|it| self.health_check.is_slow_at(it))
     }
 
     fn ails(&self, now: Now) -> bool {
         self.venue.is_out(now)
             || self.is_slow()
-            || self.ailments.is_cut_off(now.mono_us, self.venue.patience_us)
+            || self.health_check.is_cut_off(now.mono_us, self.venue.patience_us)
     }
 
     /// The time to tell clients. The local clock stands in only until a new block has been heard of, and the venue's

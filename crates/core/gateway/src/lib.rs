@@ -10,7 +10,6 @@
 //! 3. Deliver [`Gateway::replies`]. A `Goodbye` is a connection's last reply.
 //! 4. Run [`Gateway::jobs`], on any thread, and hand each result to [`Gateway::handle_done`].
 
-mod ailments;
 mod clock;
 mod copies;
 mod dispatch;
@@ -18,8 +17,8 @@ mod drain;
 mod feeds;
 mod freshness;
 mod full_disks;
-mod gait;
 mod gateway;
+mod health_check;
 mod hedges;
 mod jobs;
 pub mod limits;
@@ -28,6 +27,7 @@ mod pauses;
 mod pending;
 mod places;
 mod queries;
+mod repeats;
 mod replies;
 mod retries;
 mod routes;
@@ -35,6 +35,7 @@ mod seen;
 mod sessions;
 mod shape;
 mod signatures;
+mod stall_report;
 mod tally;
 mod venue;
 mod watermarks;

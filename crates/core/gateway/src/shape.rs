@@ -26,11 +26,9 @@ pub fn check(entry: &Entry, identity: Identity, clock: UnixMillis, rules: Rules)
             "an order's size must be above 0".to_owned()
         }
         Action::PlaceStop(stop) if let Some(fault) = stop.0.fault(entry.key) => fault.to_owned(),
-        Action::Grant { markets, .. } if markets.len() > MAX_GRANT_MARKETS => {
-            format!("a grant names at most {MAX_GRANT_MARKETS} markets")
-        }
-        Action::GrantWithin(grant) if grant.markets.len() > MAX_GRANT_MARKETS => {
-            format!("a grant names at most {MAX_GRANT_MARKETS} markets")
+        action if action.listed_markets().len() > MAX_GRANT_MARKETS => {
+            let what = if let Action::ClosePositions(_) = action { "a closure" } else { "a grant" };
+            format!("{what} names at most {MAX_GRANT_MARKETS} markets")
         }
         Action::CancelMany { orders } if orders.len() > MAX_CANCELS => {
             format!("one message cancels at most {MAX_CANCELS} orders by name")

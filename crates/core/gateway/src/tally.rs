@@ -4,7 +4,7 @@ use tidewater_policy::stages::{Stage, Stages};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::client::Verdict;
 use tidewater_types::machine::Status;
-use tidewater_types::{Class, Micros, Refusal};
+use tidewater_types::{Action, Class, Effect, Micros, Refusal, Rejection};
 
 use crate::ConnectionId;
 use crate::pending::Copy;
@@ -38,6 +38,9 @@ pub struct Tally {
     pub looked_up: u64,
     /// In the order of [`VERDICTS`].
     verdicts: [u64; VERDICTS.len()],
+    /// By class, at list prices. Only a gateway knows the one end of a copy that several workers have judged.
+    admitted: [u64; Class::ALL.len()],
+    throttled: [u64; Class::ALL.len()],
     /// For cancels and for orders.
     latencies: [Latency; 2],
     /// Takes count among the orders too.
@@ -89,6 +92,27 @@ impl Tally {
         self.verdicts[index] += 1;
     }
 
+    /// Counts a copy's list price as admitted or as throttled, if its verdict is either.
+    #[inline]
+    pub fn weigh(&mut self, action: &Action, verdict: &Verdict) {
+        let totals = match verdict {
+            Verdict::Outcome { duplicate: false, outcome } => match outcome.effect {
+                Effect::Rejected(Rejection::CancelsOnly | Rejection::Overloaded) => &mut self.throttled,
+                _ => &mut self.admitted,
+            },
+            Verdict::Refused(Refusal::Throttled { .. }) => &mut self.throttled,
+            _ => return,
+        };
+        let (class, cost) = match action {
+            // It was sent as a mass quote.
+            Action::Quote(ladder) if ladder.cancels_only => {
+                (Some(Class::Make), ladder.quotes().count() as u32)
+            }
+            _ => (action.class(), action.cost()),
+        };
+        class.into_iter().for_each(|class| totals[class as usize] += u64::from(cost));
+    }
+
     /// Counts the time from a copy's arrival to its outcome.
     pub fn time(&mut self, now_us: Micros, copy: &Copy) {
         let Some(class) = copy.entry.action.class() else { return };
@@ -114,6 +138,11 @@ impl Tally {
         status.add("gateway_lookups_total", &[], self.looked_up as f64);
         for (verdict, count) in VERDICTS.into_iter().zip(self.verdicts) {
             status.add("gateway_verdicts_total", &[("verdict", verdict)], count as f64);
+        }
+        for class in Class::ALL {
+            let labels = [("class", class.name())];
+            status.add("admission_admitted_total", &labels, self.admitted[class as usize] as f64);
+            status.add("admission_throttled_total", &labels, self.throttled[class as usize] as f64);
         }
         for (latency, class) in self.latencies.iter().zip(["cancel", "order"]) {
             latency.report("gateway_latency_seconds", class, status);

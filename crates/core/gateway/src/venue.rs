@@ -75,6 +75,12 @@ impl Venue {
         self.published
     }
 
+    /// The gap between the last two blocks, or the time since them if that is longer.
+    pub fn block_gap_us(&self, now_us: Micros) -> Micros {
+        let last_us = Some(self.gaps_us[0]).filter(|&gap_us| gap_us > 0).unwrap_or(Micros::MAX);
+        last_us.max(now_us.saturating_sub(self.published_at_us))
+    }
+
     /// Says whether `height` is new.
     pub fn publish(&mut self, now: Now, height: Height) -> bool {
         let new = height > self.published;

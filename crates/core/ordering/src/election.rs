@@ -10,6 +10,7 @@
 //! hears no peers.
 //! If four replicas have such trouble, only one that is stopping hands over at once.
 
+use tidewater_policy::timers::Timers;
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
@@ -17,6 +18,7 @@ use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 use crate::adoption::Adoption;
 use crate::forcing;
 use crate::peers::Heard;
+use crate::preference::surcharge_us;
 use crate::suspicion::Suspicion;
 use crate::view::View;
 use tidewater_dag::quorum::{Ballot, Candidate, elects};
@@ -116,9 +118,10 @@ impl Election {
         self.suspicion.suspects(now_us, view)
     }
 
-    /// When silence alone would start a suspicion.
+    /// When time alone would start a suspicion.
     pub fn wake_us(&self, now_us: Micros, view: &View) -> Micros {
-        Some(self.suspicion.silent_us(view)).filter(|&at_us| at_us > now_us).unwrap_or(Micros::MAX)
+        let times_us = view.last_votes_until_us.into_iter().chain([self.suspicion.silent_us(view)]);
+        times_us.filter(|&at_us| at_us > now_us).min().unwrap_or(Micros::MAX)
     }
 
     /// Gives up a term of this replica's own that is going nowhere. Returns whether it has just done so.
@@ -151,7 +154,7 @@ impl Election {
             stuck as u64 + u64::from(deaf) + u64::from(self.is_alone(now_us, view)) + u64::from(backs_off);
         let limp_us = if view.stalls.recent_us(now_us) > timers.most_suspicion_us { LIMP_US } else { 0 };
         let cost_us = view.peers.cost_us(now_us, &view.layout) + limp_us + handicaps * HANDICAP_US;
-        u32::try_from(cost_us).unwrap_or(u32::MAX)
+        u32::try_from(cost_us + surcharge_us(now_us, view)).unwrap_or(u32::MAX)
     }
 
     /// Votes that the others have not joined may be for batches that they cannot get. A leader with
@@ -299,7 +302,7 @@ impl Election {
     /// For a leader: the replica that should take over, if one has been better placed for a while.
     pub fn better_placed(&mut self, now_us: Micros, view: &View) -> Option<ReplicaId> {
         let own_us = u64::from(self.cost_us(now_us, view));
-        let margin_us = 8_000 + view.timers.round_trip_us / 4;
+        let margin_us = handover_margin_us(&view.timers);
         let committed = view.chain.committed().id;
         let best = view
             .peers
@@ -341,6 +344,11 @@ impl Election {
             survivors: if forcing::is_first_try(view) { view.history.plan.survivors } else { Replicas::NONE },
         }
     }
+}
+
+/// By how much another replica must be better placed than the leader.
+pub fn handover_margin_us(timers: &Timers) -> Micros {
+    8_000 + timers.round_trip_us / 4
 }
 
 fn is_own_term(view: &View) -> bool {

@@ -242,8 +242,7 @@ impl Holdings {
     ) -> Option<Vec<LaneId>> {
         let trust = |(lane, tip): (LaneId, Tip)| {
             // The anchor's own history has the certificate of all that does not overlap the vote.
-            let may_overlap =
-                anchor.rules == Rules::V1 || anchor.constants.overlap && lane.kind != LaneKind::Orders;
+            let may_overlap = anchor.rules == Rules::V1 || anchor.overlaps(lane.kind);
             let is_certified = !may_overlap || tip.seq <= self.certified(peers, lane, &anchor.cut);
             (is_certified || anchor.id.index <= peers.seconded(term) || Bug::VoteWithoutBatches.is_planted())
                 .then_some(lane)

@@ -55,6 +55,7 @@
 
 mod adoption;
 mod backfill;
+mod block_length;
 mod catch_up;
 mod chain;
 mod clock;
@@ -70,16 +71,19 @@ mod holdings;
 mod leader;
 mod load;
 mod losses;
+mod order_window;
 mod outage;
 mod overlap;
 mod pacer;
 mod peers;
+mod preference;
 mod primary;
 mod pruning;
 mod read_index;
 mod report;
 mod resharding;
 mod salvage;
+mod seal_waits;
 mod speaker;
 mod stalls;
 mod stand_in;

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use tidewater_admission::Offers;
 use tidewater_dag::quorum_reaches;
 use tidewater_types::peer::Done;
 use tidewater_types::vertex::Pressure;
@@ -14,13 +15,18 @@ use crate::view::View;
 const RATE_US: f64 = 80_000.0;
 /// Executors with time to spare are taken to run at least so many bytes a microsecond, and to be this many times faster
 /// than they seem. Small commits find the caches cold, and each costs a wake-up.
-const LEAST_IDLE_SPEED: f64 = 50.0;
+const LEAST_IDLE_SPEED: f64 = 25.0;
 const WARM_FACTOR: f64 = 1.5;
+/// A worker that is offered anything says so more often than this.
+const SILENT_US: Micros = 60_000;
 
 #[derive(Clone, Copy, Default)]
 struct Worker {
     backlog_ms: u16,
     is_throttling: bool,
+    /// What it last said that its shard is offered on all replicas, and when.
+    offers: Offers,
+    offered_us: Micros,
 }
 
 /// The moving average of how fast a total rises.
@@ -76,8 +82,24 @@ impl Load {
 
     pub fn note_worker(&mut self, shard: Shard, backlog_ms: u16, is_throttling: bool) {
         if let Some(worker) = self.workers.get_mut(usize::from(shard.0)) {
-            *worker = Worker { backlog_ms, is_throttling };
+            *worker = Worker { backlog_ms, is_throttling, ..*worker };
         }
+    }
+
+    pub fn note_demand(&mut self, now_us: Micros, shard: Shard, demand: &[u8]) {
+        if let Some(worker) = self.workers.get_mut(usize::from(shard.0))
+            && let Some(offers) = Offers::of_shard(demand)
+        {
+            *worker = Worker { offers, offered_us: now_us, ..*worker };
+        }
+    }
+
+    /// `None` while a worker is silent that was not idle.
+    fn offers(&self, now_us: Micros) -> Option<Offers> {
+        let mut busy = self.workers.iter().filter(|it| it.offers.per_s > 0);
+        busy.try_fold(Offers::default(), |sum, it| {
+            (now_us < it.offered_us + SILENT_US).then(|| sum.and(it.offers))
+        })
     }
 
     /// A worker with no holders may have batches that will never commit, which is no sign of load.
@@ -148,11 +170,26 @@ pub fn of_quorum(all: impl Iterator<Item = Pressure> + Clone) -> Pressure {
     }
 }
 
+/// Just after a stall the executors seem several times slower than they are, and what waits for them as much longer. So a backlog
+/// is judged by what they have `carried_per_s`, if that is more.
+pub fn without_stalls(pressure: Pressure, carried_per_s: Option<f64>) -> Pressure {
+    Pressure {
+        cost_per_ms: pressure.cost_per_ms.max((carried_per_s.unwrap_or(0.0) / 1e3) as u16),
+        ..pressure
+    }
+}
+
 /// What the finder of the capacity is told. The leader adds what it holds back from the executors.
-pub fn of_venue(pressure: Pressure, held_us: Micros, view: &View) -> tidewater_admission::Load {
+pub fn of_venue(
+    now_us: Micros,
+    pressure: Pressure,
+    held_us: Micros,
+    view: &View,
+) -> tidewater_admission::Load {
     tidewater_admission::Load {
         backlog_us: Micros::from(pressure.executor_us) + held_us,
         workers_us: 1_000 * Micros::from(pressure.workers_ms),
+        offers: view.load.offers(now_us),
         done_per_s: 1_000 * u32::from(pressure.cost_per_ms),
         busy_part: f64::from(pressure.busy_percent) / 100.0,
         committed_per_s: view.chain.committed().seal.capacity,

@@ -73,13 +73,21 @@ pub fn held_back(now_us: Micros, is_first: bool, view: &View) -> Replicas {
 
 /// The replicas that this one is in touch with, or one of its peers that are caught up.
 fn in_touch(now_us: Micros, view: &View) -> Replicas {
-    let hears = |listener: &Heard, speaker: ReplicaId| {
+    let hears = |listener: &Heard, speaker: ReplicaId, within_us: Micros| {
         let echo = listener.gossip.echoes[speaker.index()];
-        echo.incarnation.0 != 0 && Micros::from(echo.held_us) < view.timers.silence_us
+        echo.incarnation.0 != 0 && Micros::from(echo.held_us) < within_us
     };
     let is_in_touch = |&replica: &ReplicaId| {
         let its = view.peers.heard(now_us).find(|it| it.author == replica);
-        let meets = |peer: &Heard| hears(peer, replica) && its.is_none_or(|its| hears(its, peer.author));
+        // The links of one that hears nothing stall one by one, for want of acknowledgements. So its last word counts, and may
+        // be from soon after it went deaf.
+        let within_us = if its.is_some() { view.timers.silence_us } else { view.timers.absence_us };
+        let meets = |peer: &Heard| {
+            let run = peer.gossip.echoes[replica.index()].incarnation;
+            let last = its.or(view.peers.newest(replica).filter(|it| it.incarnation == run));
+            hears(peer, replica, view.timers.silence_us)
+                && last.is_none_or(|last| hears(last, peer.author, within_us))
+        };
         replica == view.me
             || view.peers.live(now_us).any(|it| it.author == replica)
             || view.peers.active(now_us).any(meets)

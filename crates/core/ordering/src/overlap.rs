@@ -1,7 +1,7 @@
-//! How far the leader would take each cancel lane before it is certified.
+//! How far the leader would take each lane before it is certified.
 //!
-//! A cancel's proof may overlap the vote: a replica votes for such a tip only once it holds it, or has seen four
-//! receipts, so four votes imply a certificate. Cancels are proposed as they arrive here. The heavy lanes are
+//! A batch's proof may overlap the vote: a replica votes for such a tip only once it holds it, or has seen four
+//! receipts, so four votes imply a certificate. Cancels and orders are proposed as they arrive here. The heavy lanes are
 //! proposed oldest first, as fast as the executors run them.
 //!
 //! The leader overlaps a lane only while four replicas are taking it in, its own lanes only once another
@@ -23,11 +23,12 @@ use tidewater_types::vertex::Pressure;
 use tidewater_types::{Height, Micros, QUORUM};
 
 use crate::holdings::MAX_WAITING_RECEIPTS;
-use crate::pacer::{Pacer, bytes_per_us};
+use crate::order_window::OrderWindow;
+use crate::pacer::{Pacer, TARGET_US, bytes_per_us};
 use crate::view::View;
 
 /// Executors at which commits wait this long are full.
-const FULL_US: u32 = 20_000;
+const FULL_US: u32 = TARGET_US as u32;
 /// The most work that full executors are given at once for a seal's sake. More would stall the blocks.
 const OVERDUE_US: f64 = 60_000.0;
 /// Batches that come faster than the executors run them, over this time, are a flood that has not ended.
@@ -58,11 +59,13 @@ struct Lane {
     certified: (u64, Micros),
     /// The later batches that its author has said it has cut, and when this replica heard so.
     uncertified: VecDeque<(u64, Micros)>,
+    /// Only an order lane uses it.
+    window: OrderWindow,
 }
 
 pub struct Overlap {
     lanes: BTreeMap<LaneId, Lane>,
-    pacer: Pacer,
+    pub pacer: Pacer,
     /// The pacer left heavy batches waiting last time.
     is_holding: bool,
     /// The venue has throttled since the pacer began to hold them. Their holders are over their shares, so no seal
@@ -85,7 +88,7 @@ impl Overlap {
             is_full: false,
             queued_lanes: 0,
         };
-        for (id, tip) in view.chain.tip().cut.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
+        for (id, tip) in view.chain.tip().cut.lanes() {
             for (came_us, receipt) in view.holdings.heavy_receipts(id) {
                 overlap.note_arrivals(came_us, &[receipt], view);
             }
@@ -116,6 +119,12 @@ impl Overlap {
         work_us(held.map(|(_, it)| u64::from(it.bytes)).sum(), pressure) as Micros
     }
 
+    /// How long the next two blocks would have to last, if the open one were sealed now. All that is held back must be in one of
+    /// them, and the first needs what has a watermark up to `needed`.
+    pub fn next_blocks_us(&self, needed: Height, pressure: Pressure) -> Micros {
+        (work_us(self.heavy_bytes(needed), pressure) as Micros).max(self.held_us(pressure) / 2)
+    }
+
     /// Whether what is held back still grows, or some has yet to leave its author.
     pub fn is_flooded(&self, now_us: Micros, pressure: Pressure) -> bool {
         self.queued_lanes > 0 || self.held_since_us(now_us.saturating_sub(FLOOD_US), pressure) > FLOOD_US
@@ -132,18 +141,21 @@ impl Overlap {
 
     /// A batch comes up when it arrives, and again when it is synced.
     pub fn note_arrivals(&mut self, now_us: Micros, receipts: &[Receipt], view: &View) {
-        for receipt in receipts.iter().filter(|receipt| receipt.lane.kind != LaneKind::Orders) {
+        for receipt in receipts {
             let lane = self.lanes.entry(receipt.lane).or_default();
             if receipt.tip.seq > lane.arrived {
                 let sent_us = now_us.saturating_sub(view.peers.one_way_us(receipt.lane.replica).unwrap_or(0));
                 lane.arrived = receipt.tip.seq;
                 lane.waiting.truncate(MAX_WAITING_RECEIPTS - 1);
                 lane.waiting.push_back((sent_us, *receipt));
+                if receipt.lane.kind == LaneKind::Orders {
+                    lane.window.note_arrival(receipt);
+                }
             }
         }
     }
 
-    /// The parent's cut, with its cancel lanes moved on. Heavy batches with a watermark up to
+    /// The parent's cut, with its lanes moved on. Heavy batches with a watermark up to
     /// `overdue` are not paced if the seal needs them, since it cannot wait any longer, unless they are too many.
     pub fn advance(
         &mut self,
@@ -163,23 +175,25 @@ impl Overlap {
         let overdue = overdue.filter(|&watermark| !self.is_overloaded && (!self.is_full || fits(watermark)));
         self.pacer.refill(now_us, pressure, view.chain.committed().id.index, view.chain.tip().id.index + 1);
 
-        // Light cancels sort first, and are never held back.
-        while let Some(((kind, _), lane)) = (self.lanes.iter_mut())
+        // Light cancels and orders sort first, and are never held back.
+        while let Some(((is_heavy, _), lane)) = (self.lanes.iter_mut())
             .filter_map(|(id, lane)| {
                 let (sent_us, _) = lane.waiting.front().filter(|(_, it)| it.tip.seq <= lane.limit)?;
-                Some(((id.kind, *sent_us), lane))
+                Some(((id.kind == LaneKind::Heavy, *sent_us), lane))
             })
             .min_by_key(|(order, _)| *order)
         {
             let (_, receipt) = lane.waiting[0];
-            let is_free = kind == LaneKind::Cancels || overdue.is_some() && receipt.watermark <= overdue;
+            let is_free = !is_heavy || overdue.is_some() && receipt.watermark <= overdue;
             if !is_free && !self.pacer.has_credit() {
                 self.is_holding = true;
                 return cut;
             }
             lane.waiting.pop_front();
             lane.taken = receipt.tip;
-            self.pacer.spend(receipt.bytes);
+            if receipt.lane.kind != LaneKind::Orders {
+                self.pacer.spend(receipt.bytes);
+            }
             cut.raise(receipt.lane, receipt.tip);
         }
         (self.is_holding, self.is_full) = (false, false);
@@ -196,8 +210,10 @@ impl Overlap {
 
     fn set_limits(&mut self, now_us: Micros, view: &View, linked: &Linked, cut: &mut Cut) {
         let (parent, committed) = (&view.chain.tip().cut, &view.chain.committed().cut);
+        // Full machines read some lanes late, and cancels' votes should then wait for as few as can be.
+        let is_full = view.chain.tip().constants.lane_patience_us >= view.timers.full_patience_us;
         self.queued_lanes = 0;
-        for (id, proposed) in parent.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
+        for (id, proposed) in parent.lanes() {
             let others = linked.iter().flatten().filter(|vertex| vertex.author != view.me);
             let held =
                 others.filter_map(|vertex| tidewater_dag::receipt(vertex, id, parent)).map(|tip| tip.seq);
@@ -216,20 +232,31 @@ impl Overlap {
             while lane.uncertified.pop_front_if(|(seq, _)| *seq <= certified.seq).is_some() {}
             // A new leader has only just heard of them, but a busy lane gets a batch in each pace.
             let uncertified_us = (lane.uncertified.front().map_or(0, |&(_, heard_us)| now_us - heard_us))
-                .max(newest.saturating_sub(certified.seq) * view.timers.pace_us);
+                .max(newest.saturating_sub(certified.seq) * view.pace_us);
             let is_moving = now_us < lane.certified.1 + view.timers.lagging_us;
             self.queued_lanes += usize::from(
                 id.kind == LaneKind::Heavy && is_moving && uncertified_us > view.timers.certificate_us,
             );
             // Every vote waits for a batch that is not certified. So it must be known to have left its author,
             // and enough replicas must be taking its lane in.
-            lane.limit = if !view.overlaps() || certified.seq < lane.inherited || keeping_up + 1 < QUORUM {
+            let overlaps = view.overlaps()
+                && id.kind.may_overlap(view.chain.tip().rules)
+                && !(is_full && id.kind == LaneKind::Orders);
+            lane.limit = if !overlaps || certified.seq < lane.inherited || keeping_up + 1 < QUORUM {
                 certified.seq
             } else if id.replica == view.me {
                 held.max().unwrap_or(0)
             } else {
                 u64::MAX
             };
+            if id.kind == LaneKind::Orders {
+                lane.limit = lane.limit.min(lane.window.limit(
+                    now_us,
+                    certified.seq,
+                    uncertified_us,
+                    view.timers.round_trip_us + view.timers.heartbeat_us,
+                ));
+            }
             while lane.waiting.pop_front_if(|(_, receipt)| receipt.tip.seq <= proposed.seq).is_some() {}
             cut.raise(id, lane.taken);
             // With this replica's worker behind or down, the others' receipts must do, though they skip the pacer.

@@ -5,19 +5,23 @@
 //! holder's cancel passes it. Nothing is refused, and unless the venue is overloaded the seal waits for all of it.
 //!
 //! Primaries say how fast their executors run, and how long commits wait there. That news is a commit old, so the
-//! leader works out how long its next anchor would wait, from what it has proposed since. Up to 20 ms, nothing is
+//! leader works out how long its next anchor would wait, from what it has proposed since. Up to 10 ms, nothing is
 //! held back. Beyond that, heavy lanes go at the executors' speed, and slower while the wait is longer.
+//!
+//! So executors that are twice as fast as they seem are still kept busy, while those that are slower get a long queue. In doubt, the
+//! lower speed is the better guess.
 
 use std::collections::VecDeque;
 
 use tidewater_types::Micros;
+use tidewater_types::peer::BYTES_PER_PART;
 use tidewater_types::vertex::Pressure;
 
-/// The wait at the executors to aim for. A shorter one is mostly noise, and leaves them idle while heavy cancels wait
-/// (`journal/pacing-heavy-cancels.md`).
-pub const TARGET_US: f64 = 20_000.0;
+/// The wait at the executors to aim for. Quiet cancels bear all of it, and a shorter one leaves the executors idle while heavy
+/// ones wait (`journal/quiet-senders-in-a-flood.md`).
+pub const TARGET_US: f64 = 10_000.0;
 /// A longer wait is worked off over about this time.
-const WORK_OFF_US: f64 = 80_000.0;
+const WORK_OFF_US: f64 = 20_000.0;
 /// In bytes of batches a microsecond. A cancel is about 45 bytes.
 const LEAST_SPEED: f64 = 4.0;
 /// How long a committed proposal is remembered.
@@ -43,6 +47,7 @@ pub struct Pacer {
     index: u64,
     wait_us: f64,
     speed: f64,
+    most_speed: f64,
     credit_bytes: f64,
     refilled_us: Micros,
     pace_us: Micros,
@@ -56,15 +61,23 @@ impl Pacer {
             index: 0,
             wait_us: 0.0,
             speed: LEAST_SPEED,
+            most_speed: f64::MAX,
             credit_bytes: 0.0,
             refilled_us: now_us,
             pace_us,
         }
     }
 
+    /// In an overload the executors may seem several times faster than they are, while the engine refuses a backlog. What is
+    /// proposed then may all have to run. So the plan goes by no more than the cost that they have been found to run.
+    pub fn bound_speed(&mut self, cost_per_s: Option<f64>) {
+        self.most_speed =
+            cost_per_s.map_or(f64::MAX, |it| (it * f64::from(BYTES_PER_PART) / 1e6).max(LEAST_SPEED));
+    }
+
     /// Call it before anything is let through for the anchor at `index`.
     pub fn refill(&mut self, now_us: Micros, pressure: Pressure, committed: u64, index: u64) {
-        (self.index, self.speed) = (index, bytes_per_us(pressure));
+        (self.index, self.speed) = (index, bytes_per_us(pressure).min(self.most_speed));
         self.wait_us = self.predict_wait_us(now_us, committed, pressure.executor_us.into());
         let rate = self.speed * (1.0 - (self.wait_us - TARGET_US) / WORK_OFF_US).clamp(0.25, 1.0);
         let elapsed_us = (now_us - std::mem::replace(&mut self.refilled_us, now_us)).min(4 * self.pace_us);
@@ -175,6 +188,16 @@ mod tests {
     }
 
     #[test]
+    fn executors_that_refuse_a_backlog_are_not_planned_to_run_the_rest_as_fast() {
+        let refusing = Pressure { bytes_per_10_us: 1_440, ..Pressure::default() };
+        let mut pacer = Pacer::new(0, PACE_US);
+        pacer.bound_speed(Some(1e6));
+        pacer.refill(0, refusing, 0, 1);
+        let parts = std::iter::from_fn(|| pacer.has_credit().then(|| pacer.spend(BYTES_PER_PART))).count();
+        assert!(parts.abs_diff(TARGET_US as usize) < 10, "{parts} us of work was let through at once");
+    }
+
+    #[test]
     fn executors_that_wait_for_their_batches_are_not_taken_for_slow() {
         let run = play_with(300, 225, 200_000, (3_000, 2_000));
         assert!(run.most_held_bytes < 225 * PACE_US, "{run:?}");
@@ -197,9 +220,9 @@ mod tests {
     fn in_an_overload_executors_are_kept_busy_with_a_short_queue() {
         for (speed, times) in [(20, 2), (20, 10), (150, 2), (150, 10)] {
             let run = play(speed, times * speed, 2_000_000);
-            assert!(run.idle_us < 20_000 && run.last_wait_us < 30_000, "{speed} {times} {run:?}");
+            assert!(run.idle_us < 20_000 && run.last_wait_us < 15_000, "{speed} {times} {run:?}");
             assert!(
-                run.longest_wait_us < if times == 2 { 50_000 } else { 160_000 },
+                run.longest_wait_us < if times == 2 { 40_000 } else { 50_000 },
                 "{speed} {times} {run:?}"
             );
         }

@@ -121,8 +121,8 @@ impl Primary {
         })
     }
 
-    /// While this replica leads, cancels too are certified before they are proposed. No batch can then be
-    /// stranded, and a cancel takes a round trip longer (`journal/certified-dag.md`). Turn it on where
+    /// While this replica leads, every batch is certified before it is proposed. None can then be
+    /// stranded, and a message takes a round trip longer (`journal/certified-dag.md`). Turn it on where
     /// workers often fail together, and a pause for a takeover costs more than that.
     pub fn certify_first(&mut self) {
         self.view.is_strict = true;
@@ -136,6 +136,11 @@ impl Primary {
     /// While this replica leads, no shorter pause of a running venue is an outage.
     pub fn call_an_outage_after(&mut self, pause_us: Micros) {
         self.view.least_outage_us = pause_us;
+    }
+
+    /// The cluster file now asks for the leader to be in this region, or wherever it is best placed.
+    pub fn want_leader_in(&mut self, region: Option<u8>) {
+        self.view.leader_region = region;
     }
 
     /// The cluster file now asks for this many shards.
@@ -203,6 +208,7 @@ impl Primary {
                 }
             }
             (NodeId::Worker(replica, shard), ToPrimary::Demand(demand)) if replica == self.view.me => {
+                self.view.load.note_demand(now_us, shard, &demand);
                 out.multicast(
                     self.workers().filter(|&worker| worker != from),
                     ToWorker::Demand(shard, demand),
@@ -316,10 +322,9 @@ impl Primary {
 
     pub(crate) fn vote_and_commit(&mut self, now_us: Micros) {
         self.timing.note_tip(now_us, &self.view);
-        let View { chain, peers, holdings, me, .. } = &mut self.view;
+        let is_led = !self.view.has_lost_its_leader(now_us);
+        let View { chain, peers, holdings, .. } = &mut self.view;
         let term = chain.term();
-        // Successors are chosen by the votes that come with suspicions. A later one would outrank the choice.
-        let is_led = term.leader == *me || peers.is_linked(term.leader);
         chain.accept_while(|custody, before, anchor| {
             holdings.grounds_to_vote(peers, term, custody, before, anchor).filter(|_| is_led)
         });
@@ -492,9 +497,13 @@ impl Machine for Primary {
         }
     }
 
-    fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
         match peer {
             NodeId::Primary(replica) => {
+                if replica == self.view.chain.term().leader {
+                    self.view.last_votes_until_us =
+                        (!up).then_some(now.mono_us + self.view.timers.heartbeat_us);
+                }
                 self.view.peers.set_link(replica, up);
                 self.catch_up.note_link(replica);
                 self.speaker.start_afresh();
@@ -517,6 +526,7 @@ impl Machine for Primary {
         if let Some(halt) = self.halt.take() {
             return Err(halt);
         }
+        self.view.pace_us = out.pace_us(self.view.timers.pace_us);
         self.view.stalls.note_poll(now_us, self.view.timers.heartbeat_us);
         if !std::mem::replace(&mut self.dialled, true) {
             self.view.commits = Commits::new(now_us, &self.view.chain);
@@ -574,7 +584,8 @@ impl Machine for Primary {
             losses::watch(now_us, &mut self.view);
             self.keep_time(now);
             if !matches!(self.role, Role::Leading(_)) {
-                self.capacity.step(now_us, load::of_venue(self.view.quorum_pressure(now_us), 0, &self.view));
+                self.capacity
+                    .step(now_us, load::of_venue(now_us, self.view.quorum_pressure(now_us), 0, &self.view));
             }
             self.inform_workers(now_us, out);
         }

@@ -5,7 +5,7 @@ use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::primary::{Primary, Role};
-use crate::{forcing, outage, stranded};
+use crate::{forcing, outage, seal_waits, stranded};
 
 /// Far longer than a busy worker keeps its primary waiting.
 const WORKER_SILENCE_US: Micros = 1_000_000;
@@ -55,6 +55,12 @@ impl Primary {
         }
         for replica in chain.committed().struck.iter() {
             status.add("struck", &[("replica", &replica.to_string())], 1.0);
+        }
+        for &place in &chain.committed().absent {
+            status.add("late_worker", &[("worker", &seal_waits::worker_at(place).to_string())], 1.0);
+        }
+        if let Role::Leading(leader) = &self.role {
+            leader.seal_waits.report(view.holdings.dealt.max(view.layout.shards), &mut status);
         }
         for (replica, height) in self.divergence.outvoted() {
             status.add("outvoted", &[("replica", &replica.to_string())], height.0 as f64);

@@ -1,6 +1,6 @@
 //! A primary stands in for a worker that has failed, when the venue is waiting for its vote.
 //!
-//! The leader proposes cancels before four workers hold them. If their shard is then left with fewer than four, the anchor
+//! The leader proposes batches before four workers hold them. If their shard is then left with fewer than four, the anchor
 //! can get no more votes. Nor can it be dropped, unless four replicas in reach have not voted for it, since it may have
 //! committed with those that are out of reach. Every shard would wait behind it.
 //!
@@ -8,7 +8,7 @@
 //! [custody](crate::custody), and votes. Four votes still imply four replicas' disks. The leader proposes no more of a lane that
 //! fewer than four workers take in, so for a worker that is down this is only what was in flight.
 
-use tidewater_types::batch::{Batch, LaneId, LaneKind};
+use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
 use tidewater_types::{Micros, NodeId, QUORUM};
@@ -57,7 +57,7 @@ impl StandIn {
             };
             let mut holders = Vec::from_iter(view.peers.heard(now_us).filter(holds).map(|it| it.author));
             holders.sort_by_key(|&holder| view.layout.round_trip_us(view.me, holder));
-            if !holders.is_empty() && lane.kind != LaneKind::Orders {
+            if !holders.is_empty() && lane.kind.may_overlap(chain.tip().rules) {
                 let holder = holders[self.attempts % holders.len()];
                 out.send(NodeId::Executor(view.me), ToExecutor::Borrow { holder, lane, from, to: tip.seq });
                 self.asked = Some((chain.tip().id.index, now_us));

@@ -2,7 +2,8 @@
 //!
 //! | a primary suspects the leader when | after |
 //! |---|---|
-//! | Their link closes, or the leader gives up | At once |
+//! | The leader gives up | At once |
+//! | Their link closes | Once it has voted for the anchors that it has, or after 8 ms |
 //! | It is silent | 25 to 37 ms, going by the stalls that it has reported |
 //! | It is heard, and its vertices show that it hears no quorum | As long as in the last row |
 //! | It proposed a batch that fewer than four hold, and that cannot be fetched | 30 ms and a round trip |
@@ -85,7 +86,7 @@ impl Suspicion {
             let is_current = !has_slowed && now_us > self.deaf_us + 2 * view.layout.longest_round_trip_us()
                 || !hears_quorum(now_us, view)
                     && self.waited_us(now_us, view) > timers.seventh_us + 2 * timers.round_trip_us;
-            !view.peers.is_linked(term.leader)
+            view.has_lost_its_leader(now_us)
                 || now_us >= self.silent_us(view)
                 || view.peers.newest(term.leader).is_some_and(|it| {
                     it.term >= term

@@ -30,14 +30,18 @@ pub struct View {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub layout: Layout,
-    /// Every batch is certified before this replica proposes it, cancels too.
+    /// Every batch is certified before this replica proposes it.
     pub is_strict: bool,
+    /// See [`crate::preference`].
+    pub leader_region: Option<u8>,
     /// A quorum's syncs take longer than its links.
     waits_for_disks: bool,
     /// The round trip that links and disks account for, if they have proved slower than the cluster file says. Unlike the timers,
     /// it owes nothing to commits, and so is put right without one.
     pub slow_round_trip_us: Option<Micros>,
     pub timers: Timers,
+    /// What its host affords just now. It may be less than the timers' pace.
+    pub pace_us: Micros,
     /// A longer gap between blocks is an outage, if it is also over a second. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
     /// The operator has said that no shorter one is.
@@ -49,6 +53,8 @@ pub struct View {
     pub losses: Losses,
     pub commits: Commits,
     pub stalls: Stalls,
+    /// While the link to the leader is closed: until when this replica still votes for the anchors that it has.
+    pub last_votes_until_us: Option<Micros>,
     /// How long this replica's disks take to sync: the primary's, or the quickest worker's if that is longer.
     pub sync_us: Micros,
     pub chain: Chain,
@@ -79,9 +85,11 @@ impl View {
             incarnation,
             standing,
             is_strict: false,
+            leader_region: None,
             waits_for_disks: false,
             slow_round_trip_us: None,
             timers,
+            pace_us: timers.pace_us,
             outage_us: timers.stall_us(),
             least_outage_us: 0,
             outage: Outage::default(),
@@ -90,6 +98,7 @@ impl View {
             losses: Losses::default(),
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),
+            last_votes_until_us: None,
             sync_us: 0,
             trail: Trail::default(),
             peers: Peers::new(me, incarnation, timers),
@@ -110,6 +119,18 @@ impl View {
         let unsynced = (self.chain.term(), self.chain.accepted().id);
         let (term, vote) = if Bug::VoteBeforeSync.is_planted() { unsynced } else { self.chain.synced() };
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
+    }
+
+    /// Whether the leader's link has closed, and this replica has cast all the votes that it will.
+    ///
+    /// Successors are chosen by the votes that come with suspicions, so none may follow. But the leader's last anchors wait for a
+    /// worker's sync. If those were left out, luck would give one replica the highest vote, however far away it is.
+    pub fn has_lost_its_leader(&self, now_us: Micros) -> bool {
+        let (chain, leader) = (&self.chain, self.chain.term().leader);
+        let may_vote = self.last_votes_until_us.is_some_and(|until_us| now_us < until_us);
+        leader != self.me
+            && !self.peers.is_linked(leader)
+            && !(may_vote && chain.accepted().id != chain.tip().id)
     }
 
     /// Whose promises count, going by this replica's newest vote.
@@ -182,7 +203,7 @@ impl View {
         self.peers.timers = self.timers;
     }
 
-    /// Whether cancels are proposed before they are certified. That saves a round trip. But votes go in order, so
+    /// Whether batches are proposed before they are certified. That saves a round trip. But votes go in order, so
     /// each then waits for a worker's sync before its own, and where disks are what is slow, seals would too.
     pub fn overlaps(&self) -> bool {
         !self.is_strict && !self.waits_for_disks

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_types::{Fate, Key, SenderId, UnixMillis};
 
-use crate::twin;
+use crate::transcode;
 
 /// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
 pub enum RetiredKeys {
@@ -38,8 +38,8 @@ impl RetiredKeys {
     /// [`Fate::Ran`], if the key is here.
     pub fn get(&self, sender: SenderId, key: Key) -> Option<Fate> {
         match self {
-            Self::V3(keys) => twin(&keys.get(twin(&sender), twin(&key))),
-            Self::V5(keys) => twin(&keys.get(twin(&sender), twin(&key))),
+            Self::V3(keys) => transcode(&keys.get(transcode(&sender), transcode(&key))),
+            Self::V5(keys) => transcode(&keys.get(transcode(&sender), transcode(&key))),
             Self::Live(keys) => keys.get(sender, key),
         }
     }
@@ -47,8 +47,8 @@ impl RetiredKeys {
     /// Each key that ran, with its [`Fate::Ran`].
     pub fn iter(&self) -> Box<dyn Iterator<Item = (SenderId, Key, Fate)> + '_> {
         match self {
-            Self::V3(keys) => Box::new(keys.iter().map(|row| twin(&row))),
-            Self::V5(keys) => Box::new(keys.iter().map(|row| twin(&row))),
+            Self::V3(keys) => Box::new(keys.iter().map(|row| transcode(&row))),
+            Self::V5(keys) => Box::new(keys.iter().map(|row| transcode(&row))),
             Self::Live(keys) => Box::new(keys.iter()),
         }
     }

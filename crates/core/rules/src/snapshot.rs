@@ -13,7 +13,7 @@ use tidewater_types::peer::Notice;
 use tidewater_types::venue::Genesis;
 
 use crate::engine::Kind;
-use crate::{AnyEngine, twin};
+use crate::{AnyEngine, transcode};
 
 /// The state after one block. It shares memory with its engine, so write it soon.
 pub enum Snapshot {
@@ -53,7 +53,7 @@ impl AnyEngine {
     /// `None` under any other rules.
     pub fn snapshot_of_rules_1(&mut self) -> Option<SnapshotOfRules1> {
         let Kind::V1(engine) = &mut self.kind else { return None };
-        let (retired, mut state) = (twin(&engine.take_retired()), Vec::new());
+        let (retired, mut state) = (transcode(&engine.take_retired()), Vec::new());
         engine.write(&mut state).expect("writing to memory cannot fail");
         Some(SnapshotOfRules1 { state, retired })
     }

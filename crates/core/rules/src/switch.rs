@@ -10,7 +10,7 @@ use tidewater_types::seal::Rules;
 use tidewater_types::venue::Genesis;
 
 use crate::engine::Kind;
-use crate::{AnyEngine, RetiredKeys, twin};
+use crate::{AnyEngine, RetiredKeys, transcode};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SwitchError {
@@ -21,14 +21,14 @@ pub enum SwitchError {
 }
 
 fn begin(genesis: &Genesis, rules: Rules) -> Option<Kind> {
-    let old @ old::venue::Genesis { operator, oracle } = twin(&(genesis.operator, genesis.oracle));
+    let old @ old::venue::Genesis { operator, oracle } = transcode(&(genesis.operator, genesis.oracle));
     match rules {
         Rules::V1 => Some(Kind::V1(Box::new(v1::Engine::new([operator, oracle])))),
         // Release 0.3.0 also made its genesis under rules 2.
         Rules::V2 | Rules::V3 => Some(Kind::V3(Box::new(v3::Engine::under(old::seal::Rules::V2, &old)))),
         Rules::V4 => Some(Kind::V5(Box::new(v5::Engine::under(
-            twin(&rules),
-            &twin(&(genesis.operator, genesis.oracle)),
+            transcode(&rules),
+            &transcode(&(genesis.operator, genesis.oracle)),
         )))),
         _ => None,
     }
@@ -50,14 +50,14 @@ impl AnyEngine {
             _ if from == rules => return Ok(()),
             (Kind::V1(engine), _, Rules::V2 | Rules::V3) if has_sealed => {
                 let mut next = v3::Engine::import(engine.sealed_state().expect("a block has been sealed"));
-                next.adopt(twin(&rules));
+                next.adopt(transcode(&rules));
                 self.kind = Kind::V3(Box::new(next));
             }
-            (Kind::V3(engine), Rules::V2, Rules::V3) if has_sealed => engine.adopt(twin(&rules)),
+            (Kind::V3(engine), Rules::V2, Rules::V3) if has_sealed => engine.adopt(transcode(&rules)),
             (Kind::V3(engine), Rules::V3, Rules::V4) if has_sealed => {
                 self.kind = Kind::V5(Box::new(v5::Engine::import(&engine.export())));
             }
-            (Kind::V5(engine), Rules::V4, Rules::V5) if has_sealed => engine.adopt(twin(&rules)),
+            (Kind::V5(engine), Rules::V4, Rules::V5) if has_sealed => engine.adopt(transcode(&rules)),
             // The live engine has rules 4 only before block 1.
             (Kind::Live(engine), ..)
                 if has_sealed && (rules.0 == from.0 + 1 || from == Rules::V4 && rules > from) =>

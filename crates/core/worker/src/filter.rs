@@ -15,15 +15,16 @@ use tidewater_types::{Key, SenderId, UnixMillis};
 /// Keys are grouped by creation time, so the table in use stays in the cache and old ones go whole.
 const BUCKET_MS: u64 = 4;
 const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
+const FILLING_BUCKETS: usize = 8;
 /// The low bits of a print, which come from the content but for its marks. The others name the sender and the key.
 const CONTENT_BITS: u32 = 24;
 /// The marks: see [`Removed`].
 const OWN: u64 = 1;
 const TURNED_AWAY: u64 = 2;
 /// How many further attempts of it batches hold, up to 63.
-const TWIN: u64 = 4;
-const TWINS: u64 = 63 * TWIN;
-const MARKS: u64 = OWN | TURNED_AWAY | TWINS;
+const DUPLICATE: u64 = 4;
+const DUPLICATES: u64 = 63 * DUPLICATE;
+const MARKS: u64 = OWN | TURNED_AWAY | DUPLICATES;
 
 /// What was known of a key.
 #[derive(Default)]
@@ -85,7 +86,7 @@ impl DuplicateFilter {
     /// How many attempts of that entry batches hold, but for those that were refused.
     pub fn attempts(&mut self, key: Key, print: u64) -> u64 {
         let held = self.bucket(key).and_then(|it| it.find(name(print), |&held| held & !MARKS == print));
-        held.map_or(0, |held| 1 + (held & TWINS) / TWIN)
+        held.map_or(0, |held| 1 + (held & DUPLICATES) / DUPLICATE)
     }
 
     /// If a batch holds that entry already, says whether this worker was the first to take it.
@@ -94,7 +95,7 @@ impl DuplicateFilter {
         match self.bucket(key)?.entry(name(print), |&held| name(held) == name(print), |&held| name(held)) {
             Entry::Occupied(held) => {
                 let held = Some(held.into_mut()).filter(|held| **held & !MARKS == print)?;
-                *held += if *held & TWINS == TWINS { 0 } else { TWIN };
+                *held += if *held & DUPLICATES == DUPLICATES { 0 } else { DUPLICATE };
                 Some(*held & OWN != 0)
             }
             Entry::Vacant(place) => {
@@ -109,9 +110,9 @@ impl DuplicateFilter {
         let wanted = name(self.print_of_key(sender, key));
         let Some(bucket) = self.bucket(key) else { return Removed::default() };
         let held = match bucket.find_entry(wanted, |&held| name(held) == wanted) {
-            Ok(last) if last.get() & TWINS == 0 => last.remove().0,
+            Ok(last) if last.get() & DUPLICATES == 0 => last.remove().0,
             Ok(mut several) => {
-                *several.get_mut() -= TWIN;
+                *several.get_mut() -= DUPLICATE;
                 0
             }
             Err(_) => 0,
@@ -128,10 +129,12 @@ impl DuplicateFilter {
         self.buckets.get_mut(place)
     }
 
-    /// A table that had to grow would cost twice as much, so it begins at the size of the one before.
+    /// A table that had to grow would cost twice as much, so it begins at the size of the largest of those before. The
+    /// nearest are not full yet, since other regions' keys come later.
     #[cold]
     fn open(&mut self, place: usize) {
-        self.buckets[place] = Bucket::with_capacity(self.buckets[place.saturating_sub(1)].len().max(1));
+        let before = self.buckets.range(place.saturating_sub(FILLING_BUCKETS)..place).map(Bucket::len);
+        self.buckets[place] = Bucket::with_capacity(before.fold(1, usize::max));
     }
 }
 

@@ -17,7 +17,7 @@ use tidewater_policy::failover::{LIMP_US, Race};
 use tidewater_policy::timers::Timers;
 use tidewater_policy::watermarks::WatermarkTracker;
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::peer::{Gait, ToGateway};
+use tidewater_types::peer::{StallReport, ToGateway};
 use tidewater_types::seal::Rules;
 use tidewater_types::{GatewayId, Height, Micros, NodeId};
 
@@ -40,7 +40,7 @@ struct Gateway {
     forwarded_us: Micros,
     spoke_us: Micros,
     /// With the time until which it holds.
-    gait: (Gait, Micros),
+    stall_report: (StallReport, Micros),
     /// The allowance ran out during its present silence.
     is_passed_over: bool,
     /// A watermark that it has left and when, until word comes of when the other workers did.
@@ -49,6 +49,8 @@ struct Gateway {
     compared_us: Micros,
     /// In this slice.
     trailed_us: Micros,
+    /// For how long in all it has been waited for while it trailed.
+    awaited_us: Micros,
     is_slow: bool,
     /// Slices in a row that spoke against `is_slow`.
     contrary: u8,
@@ -103,9 +105,9 @@ impl Gateways {
         self.tracker.set(id, (!gateway.is_slow).then_some(height));
     }
 
-    pub fn note_gait(&mut self, now_us: Micros, id: GatewayId, gait: Gait) {
+    pub fn note_stall_report(&mut self, now_us: Micros, id: GatewayId, stall_report: StallReport) {
         if let Some(gateway) = self.all.get_mut(&id) {
-            gateway.gait = (gait, now_us + LIMP_US);
+            gateway.stall_report = (stall_report, now_us + LIMP_US);
             (gateway.spoke_us, gateway.is_passed_over) = (now_us, false);
         }
     }
@@ -127,18 +129,21 @@ impl Gateways {
         let elapsed_us = (now_us - std::mem::replace(&mut self.reviewed_us, now_us)).min(LONGEST_TURN_US);
         let (mut lowest, mut spent_us) = (None, 0);
         for (id, gateway) in &mut self.all {
-            let gait = if now_us < gateway.gait.1 { gateway.gait.0 } else { Gait::default() };
+            let stall_report =
+                if now_us < gateway.stall_report.1 { gateway.stall_report.0 } else { StallReport::default() };
             let late_us = self.tracker.late_us(now_us, gateway.height);
-            let grace_us = timers.trailing_us + if gait.is_far { timers.round_trip_us * 3 / 2 } else { 0 };
+            let grace_us =
+                timers.trailing_us + if stall_report.is_far { timers.round_trip_us * 3 / 2 } else { 0 };
             let trailed_us = late_us.saturating_sub(grace_us).min(elapsed_us);
             let after_others_us = gateway.newly_trailed_us(now_us, &self.others, grace_us);
-            gateway.trailed_us += trailed_us.max(if gait.stalls { after_others_us } else { 0 });
+            gateway.trailed_us += trailed_us.max(if stall_report.stalls { after_others_us } else { 0 });
             if !self.tracker.waits_for(id) {
                 continue;
             }
             let is_silent = late_us > grace_us && now_us > gateway.spoke_us + timers.trailing_us;
             gateway.is_passed_over |= is_silent && self.owed_us >= SAVED_US * SILENT_SHARE;
             if !gateway.is_passed_over {
+                gateway.awaited_us += trailed_us;
                 lowest = Some(gateway.height.min(lowest.unwrap_or(gateway.height)));
                 spent_us = spent_us.max(if is_silent { trailed_us } else { 0 });
             }
@@ -171,6 +176,10 @@ impl Gateways {
 
     pub fn report(&self, status: &mut Status) {
         status.add("late_gateways", &[], (self.all.len() - self.awaited().count()) as f64);
+        for (&id, gateway) in self.all.iter().filter(|(_, gateway)| gateway.awaited_us > 0) {
+            let name = NodeId::Gateway(id).to_string();
+            status.add("gateway_wait_seconds_total", &[("gateway", &name)], gateway.awaited_us as f64 / 1e6);
+        }
         for (&id, _) in self.all.iter().filter(|(_, gateway)| gateway.is_slow) {
             status.add("slow_gateway", &[("gateway", &NodeId::Gateway(id).to_string())], 1.0);
         }
@@ -183,7 +192,11 @@ mod tests {
 
     /// A block comes every 25 ms for 10 s. `trouble` says by how many milliseconds a gateway is behind at a time, and
     /// whether it speaks meanwhile. Returns the milliseconds in which the watermark was over 10 behind, and the slow.
-    fn run(count: u16, gait: Gait, trouble: impl Fn(u16, u64) -> (u64, bool)) -> (Vec<u64>, Vec<u16>) {
+    fn run(
+        count: u16,
+        stall_report: StallReport,
+        trouble: impl Fn(u16, u64) -> (u64, bool),
+    ) -> (Vec<u64>, Vec<u16>) {
         let (mut gateways, timers, mut held) = (Gateways::default(), Timers::new(2_000, 24_000), Vec::new());
         let height = |ms: u64, behind_ms| Height((1_000 + ms - behind_ms) / 25);
         for ms in 0..10_000 {
@@ -195,7 +208,11 @@ mod tests {
                 } else if !speaks {
                     continue;
                 }
-                gateways.note_gait(1_000 * ms, id, if id.0 == 0 { gait } else { Gait::default() });
+                gateways.note_stall_report(
+                    1_000 * ms,
+                    id,
+                    if id.0 == 0 { stall_report } else { StallReport::default() },
+                );
             }
             let lowest = gateways.lowest(1_000 * ms, &timers, &mut Outbox::default());
             held.extend(lowest.is_some_and(|it| it < height(ms, 10)).then_some(ms));
@@ -205,23 +222,25 @@ mod tests {
 
     #[test]
     fn a_burst_is_waited_for_in_full() {
-        let (held, slow) =
-            run(5, Gait::default(), |id, ms| (if id == 0 && ms % 2_000 >= 1_100 { 50 } else { 0 }, true));
+        let (held, slow) = run(5, StallReport::default(), |id, ms| {
+            (if id == 0 && ms % 2_000 >= 1_100 { 50 } else { 0 }, true)
+        });
         assert!(held.len() >= 5 * 850 && slow.is_empty(), "{} {slow:?}", held.len());
     }
 
     #[test]
     fn one_that_keeps_trailing_is_named_and_not_waited_for_until_it_keeps_up() {
         for (until_ms, expected) in [(10_000, &[0][..]), (8_000, &[])] {
-            let (held, slow) =
-                run(5, Gait::default(), |id, ms| (if id == 0 && ms < until_ms { 50 } else { 0 }, true));
+            let (held, slow) = run(5, StallReport::default(), |id, ms| {
+                (if id == 0 && ms < until_ms { 50 } else { 0 }, true)
+            });
             assert!(held.last() < Some(&1_600) && slow == expected, "{:?} {slow:?}", held.last());
         }
     }
 
     #[test]
     fn gateways_that_stall_by_turns_share_one_allowance() {
-        let (held, slow) = run(100, Gait::default(), |id, ms| {
+        let (held, slow) = run(100, StallReport::default(), |id, ms| {
             (if ms / 100 == id.into() { ms % 100 % 70 } else { 0 }, false)
         });
         assert!((150..=300).contains(&held.len()) && slow.is_empty(), "{} {slow:?}", held.len());
@@ -229,15 +248,16 @@ mod tests {
 
     #[test]
     fn one_in_another_region_is_allowed_its_distance() {
-        let (held, slow) =
-            run(5, Gait { is_far: true, stalls: false }, |id, _| (if id == 0 { 40 } else { 0 }, false));
+        let (held, slow) = run(5, StallReport { is_far: true, stalls: false }, |id, _| {
+            (if id == 0 { 40 } else { 0 }, false)
+        });
         assert_eq!((held.len(), slow), (10_000, Vec::new()));
     }
 
     #[test]
     fn a_workers_only_gateway_is_slow_only_if_the_delay_is_its_own() {
         for stalls in [false, true] {
-            let (_, slow) = run(1, Gait { is_far: false, stalls }, |_, ms| (ms % 55, false));
+            let (_, slow) = run(1, StallReport { is_far: false, stalls }, |_, ms| (ms % 55, false));
             assert_eq!(slow.len(), usize::from(stalls));
         }
     }

@@ -1,11 +1,13 @@
 //! Where this worker's heavy batches wait while links or disks carry less than is offered.
 //!
 //! Once a batch is in a socket or a log, nothing can pass it, and votes and executors wait for it. So a heavy batch leaves its
-//! author only while the links have room and no queue stands in the network, and while no more is on its way than gets certified in a *round*, which is
-//! [`Timers::certificate_us`]. Light batches never wait here. What does wait is a backlog from which the leader finds the
-//! capacity (`journal/one-rule-for-capacity.md`).
+//! author only while the links have room, no queue stands at its port or in the network, and no more is on its way than gets
+//! certified in a *round*, which is [`Timers::certificate_us`]. Light batches never wait here. What does wait is a backlog from
+//! which the leader finds the capacity (`journal/one-rule-for-capacity.md`).
 
+mod drops;
 mod link_rate;
+mod near_links;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -13,6 +15,7 @@ mod window;
 use std::collections::VecDeque;
 
 use tidewater_policy::timers::Timers;
+use tidewater_types::machine::Status;
 use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::LaneProgress;
 use tidewater_types::send_queue::SendQueue;
@@ -20,6 +23,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, QUORUM, REPLICAS, ReplicaId};
 
 use self::link_rate::LinkRate;
+use self::near_links::NearLinks;
 use self::window::Window;
 
 /// An executor needs every lane, and a different quorum may be quickest for each. So every link is waited for, but only while
@@ -35,6 +39,7 @@ const RATE_US: f64 = 200_000.0;
 const MOST_AGES: u64 = 2;
 /// About what a batch takes on a link beside its body. A throttled lane's batches are only a few times that.
 const FRAMING_BYTES: u64 = 128;
+const LATELY_US: Micros = 1_000_000;
 /// Links' round trips are read about this often.
 const LEAST_ROUND_US: Micros = 10_000;
 
@@ -47,6 +52,17 @@ struct Held {
     cut_us: Micros,
 }
 
+/// What the oldest batch may wait for.
+#[derive(Clone, Copy)]
+enum Cause {
+    Certificates,
+    Sockets,
+    RoundTrips,
+    Port,
+}
+
+const CAUSES: [&str; 4] = ["certificates", "sockets", "round_trips", "port"];
+
 pub struct HeavyQueue {
     round_trip_us: Micros,
     stragglers_us: Micros,
@@ -54,30 +70,44 @@ pub struct HeavyQueue {
     full_until_us: [Micros; REPLICAS],
     held: VecDeque<Held>,
     held_bytes: u64,
+    /// When it was last empty.
+    empty_us: Micros,
     window: Window,
     link_rate: LinkRate,
+    near_links: NearLinks,
     pace_us: Micros,
     /// The bytes that have left since batches began to wait, and the time since. Both fade.
     drained_bytes: f64,
     drained_us: f64,
     faded_us: Micros,
+    /// What held the oldest batch at the last look, and when that was.
+    waiting: Option<(Cause, Micros)>,
+    waited_us: [Micros; CAUSES.len()],
+    /// When a batch last had to wait.
+    waited_at_us: Option<Micros>,
 }
 
 impl HeavyQueue {
     pub fn new(me: ReplicaId, layout: &Layout) -> Self {
         let quorum_us = layout.round_trip_us(me, layout.nearest(me)[QUORUM - 1]) + layout.pace_us;
+        let round_us = (layout.longest_round_trip_us() + layout.pace_us).max(LEAST_ROUND_US);
         Self {
             round_trip_us: layout.longest_round_trip_us(),
             stragglers_us: STRAGGLERS_ROUND_TRIPS * quorum_us,
             full_until_us: [0; REPLICAS],
             held: VecDeque::new(),
             held_bytes: 0,
+            empty_us: 0,
             window: Window::new(&Timers::of(layout)),
-            link_rate: LinkRate::new((layout.longest_round_trip_us() + layout.pace_us).max(LEAST_ROUND_US)),
+            link_rate: LinkRate::new(round_us),
+            near_links: NearLinks::new(me, layout, round_us),
             pace_us: layout.pace_us,
             drained_bytes: 0.0,
             drained_us: 0.0,
             faded_us: 0,
+            waiting: None,
+            waited_at_us: None,
+            waited_us: [0; CAUSES.len()],
         }
     }
 
@@ -85,9 +115,20 @@ impl HeavyQueue {
         self.held_bytes
     }
 
+    /// Whether batches wait here because the network is full.
+    pub fn waits_for_the_network(&self) -> bool {
+        self.waiting.is_some_and(|(cause, _)| !matches!(cause, Cause::Certificates))
+    }
+
+    /// A throttled flood leaves the queue empty for much of the time, though the links or disks are still nearly full.
+    pub fn has_lately_held(&self, now_us: Micros) -> bool {
+        self.waited_at_us.is_some_and(|at_us| now_us < at_us + LATELY_US)
+    }
+
     pub fn push(&mut self, now_us: Micros, batch: PackedBatch, list_price: u32) {
         if self.held.is_empty() {
             (self.drained_bytes, self.drained_us, self.faded_us) = (0.0, 0.0, now_us);
+            self.empty_us = now_us;
         }
         self.held_bytes += batch.0.body.len() as u64;
         self.held.push_back(Held { batch, list_price, cut_us: now_us });
@@ -95,12 +136,14 @@ impl HeavyQueue {
 
     /// The next batch and its list price, if it may leave.
     pub fn pop(&mut self, now_us: Micros, links: &Links) -> Option<(PackedBatch, u32)> {
-        self.link_rate.watch(now_us, links);
-        if self.held.is_empty()
-            || !self.window.has_room()
-            || !self.have_room(now_us, links)
-            || !self.link_rate.has_room(now_us)
-        {
+        self.link_rate.watch(now_us, links, self.held.front().map_or(0, |_| now_us - self.empty_us));
+        self.near_links.watch(now_us, links);
+        if let Some((cause, since_us)) = self.waiting.take() {
+            self.waited_us[cause as usize] += now_us - since_us;
+        }
+        self.held.front()?;
+        if let Some(cause) = self.cause_to_wait(now_us, links) {
+            (self.waiting, self.waited_at_us) = (Some((cause, now_us)), Some(now_us));
             return None;
         }
         let Held { batch, list_price, .. } = self.held.pop_front()?;
@@ -110,6 +153,25 @@ impl HeavyQueue {
         self.window.note_left(now_us, batch.0.tip.seq, bytes);
         self.link_rate.note_left(now_us, bytes + FRAMING_BYTES, self.pace_us);
         Some((batch, list_price))
+    }
+
+    fn cause_to_wait(&mut self, now_us: Micros, links: &Links) -> Option<Cause> {
+        if !self.window.has_room() {
+            Some(Cause::Certificates)
+        } else if !self.have_room(now_us, links) {
+            Some(Cause::Sockets)
+        } else if !self.link_rate.has_room(now_us) {
+            Some(Cause::RoundTrips)
+        } else {
+            (!self.near_links.have_room(now_us, links)).then_some(Cause::Port)
+        }
+    }
+
+    pub fn report(&self, status: &mut Status) {
+        status.add("heavy_queue_bytes", &[], self.held_bytes as f64);
+        for (cause, waited_us) in CAUSES.into_iter().zip(self.waited_us) {
+            status.add("heavy_queue_wait_seconds_total", &[("cause", cause)], waited_us as f64 / 1e6);
+        }
     }
 
     fn have_room(&mut self, now_us: Micros, links: &Links) -> bool {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidewater_admission::{Admission, Admitted, Offer, Twin};
+use tidewater_admission::{Admission, Admitted, Duplicate, Offer};
 use tidewater_policy::bucket::Bucket;
 use tidewater_policy::planted::Bug;
 use tidewater_types::attempt::Attempt;
@@ -147,9 +147,13 @@ impl Intake {
     /// Learns the entries of another replica's batch, now or once they matter.
     pub fn observe(&mut self, now_us: Micros, packed: &PackedBatch) -> io::Result<()> {
         if !self.unindexed.keep(packed) {
-            let batch = packed.unpack()?;
+            let (batch, mut last) = (packed.unpack()?, None);
             for (key, entry) in entries(&batch) {
-                self.meet(now_us, KeyGroup::of(Routed::content(entry).0, key), batch.lane.replica);
+                let group = KeyGroup::of(Routed::content(entry).0, key);
+                // A busy sender's entries come in runs.
+                if last.replace(group) != Some(group) {
+                    self.meet(now_us, group, batch.lane.replica);
+                }
                 self.index(now_us, batch.lane.replica, key, entry);
             }
         }
@@ -183,8 +187,8 @@ impl Intake {
             && let Some(class) = entry.action.class()
             && !(entry.action.is_pull() || attempt.is_some_and(|it| it.is_repeat))
         {
-            let twin = Twin { sender: entry.sender, class, cost: entry.action.cost(), is_own };
-            self.admission.note_twin(from, twin);
+            let duplicate = Duplicate { sender: entry.sender, class, cost: entry.action.cost(), is_own };
+            self.admission.note_duplicate(from, duplicate);
         }
         self.delayed_retries.observe(now_us, print);
     }

@@ -61,7 +61,7 @@ pub struct Worker {
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
     arrived: Vec<PackedBatch>,
-    /// While the primary leads: the cancel batches that have arrived since it was last told.
+    /// While the primary leads: the batches that have arrived since it was last told.
     to_show: Option<Vec<Receipt>>,
     /// The watermark that the primary last heard.
     watermark_told: Option<Height>,
@@ -197,8 +197,8 @@ impl Worker {
             (NodeId::Gateway(_), ToWorker::Throttled(all)) => {
                 all.into_iter().for_each(|it| self.intake.admission.note_throttled(now_us, it))
             }
-            (NodeId::Gateway(gateway), ToWorker::Gait(gait)) => {
-                self.intake.arrivals.gateways.note_gait(now_us, gateway, gait)
+            (NodeId::Gateway(gateway), ToWorker::StallReport(stall_report)) => {
+                self.intake.arrivals.gateways.note_stall_report(now_us, gateway, stall_report)
             }
             (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
@@ -402,7 +402,6 @@ impl Worker {
         let bytes = list_price.saturating_mul(BYTES_PER_PART);
         self.batch_store.add_to_next_receipt(lane, bytes);
         if let Some(to_show) = &mut self.to_show
-            && lane.kind != LaneKind::Orders
             && self.batch_store.tip(lane) >= tip.seq
         {
             to_show.push(Receipt { lane, tip, watermark, bytes });
@@ -481,7 +480,7 @@ impl Worker {
                     self.send_batch(packed, list_price, out)?;
                 }
                 if round {
-                    self.cut_due_us = now_us + self.timers.pace_us;
+                    self.cut_due_us = now_us + out.pace_us(self.timers.pace_us);
                 }
                 // Usage rides in the same packets.
                 if now_us >= self.usage_due_us {
@@ -571,6 +570,7 @@ impl Worker {
         }
         let heavy_us = self.intake.authors[LaneKind::Heavy as usize].waiting_since_us();
         self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
+        self.intake.admission.set_holding(self.heavy_queue.has_lately_held(now_us));
         let are_narrow = self.narrow_links.watch(now_us, &self.links(out), self.timers.round_trip_us);
         self.intake.admission.set_links_narrow(are_narrow);
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
@@ -602,7 +602,8 @@ impl Worker {
             peers.clone().filter(|&peer| queues.both(peer).iter().all(|it| it.is_moving(round_trip_us)));
         if !self.is_cut_off
             && moving.count() + 1 >= QUORUM
-            && peers.clone().any(|peer| queues.is_slow(peer, round_trip_us))
+            && (self.heavy_queue.waits_for_the_network()
+                || peers.clone().any(|peer| queues.is_slow(peer, round_trip_us)))
         {
             out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::CutOff(false));
         }
@@ -683,7 +684,7 @@ impl Machine for Worker {
         self.batches_watermark = watermark;
         let batch_due_us = self.cut_batches(now_us, out)?;
         self.report(now_us, watermark, heartbeat, out)?;
-        let sync_due_us = self.batch_store.sync(now_us, self.timers.pace_us);
+        let sync_due_us = self.batch_store.sync(now_us, out.pace_us(self.timers.pace_us));
         if now_us.saturating_sub(self.poll_due_us) > HEARTBEAT_US {
             self.woke_us = now_us;
         }
@@ -744,7 +745,7 @@ impl Machine for Worker {
             self.health.lag_us(now.mono_us, &self.intake.authors) as f64 / 1e6,
         );
         status.add("turn_lateness_seconds", &[], self.lateness.late_us() as f64 / 1e6);
-        status.add("heavy_queue_bytes", &[], self.heavy_queue.held_bytes() as f64);
+        self.heavy_queue.report(&mut status);
         status.add("missing_batches", &[], missing as f64);
         self.intake.arrivals.gateways.report(&mut status);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);

@@ -30,6 +30,7 @@ pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
         region(replica.region, &file.round_trips_ms, format!("replica[{index}].region"))?;
         workers(replica.workers.len(), file.shards, format!("replica[{index}].worker"))?;
     }
+    leader_region(file.leader_region, file.replicas.iter().map(|it| it.region))?;
     let followers: Vec<FollowerId> = file.follower_ids().collect();
     rising("gateway", file.gateway_ids().map(|id| id.0).collect())?;
     rising("follower", followers.iter().map(|id| id.0).collect())?;
@@ -86,6 +87,7 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     if tables.iter().any(|(_, lines)| lines.iter().any(Option::is_some)) {
         tables.iter().try_for_each(|(table, lines)| numbers(table, lines))?;
     }
+    leader_region(list.leader_region, list.replicas.iter().map(|it| it.region))?;
     Mistake::unless(list.first_port > 0, "first_port", "must be from 1 to 65535")?;
     for (index, replica) in list.replicas.iter().enumerate() {
         region(replica.region, &list.round_trips_ms, format!("replica[{index}].region"))?;
@@ -112,6 +114,14 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     Mistake::unless(list.relays.len() != 1, "relay", "one would have no spare: list none, or at least two")?;
     relay_regions(list.relays.iter().map(|it| it.region).collect(), &list.round_trips_ms)?;
     list.relays.iter().enumerate().try_for_each(|(index, it)| host(&it.host, format!("relay[{index}].host")))
+}
+
+pub(crate) fn leader_region(
+    wanted: Option<u8>,
+    regions: impl IntoIterator<Item = u8>,
+) -> Result<(), Mistake> {
+    let has_a_replica = wanted.is_none_or(|wanted| regions.into_iter().any(|it| it == wanted));
+    Mistake::unless(has_a_replica, "leader_region", "must be a region that has a replica")
 }
 
 fn relay_regions(regions: Vec<u8>, round_trips_ms: &[Vec<f64>]) -> Result<(), Mistake> {

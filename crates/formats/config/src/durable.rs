@@ -45,6 +45,18 @@ pub(crate) fn create_secret(path: &Path, text: &str) -> Result<(), Error> {
     create().map_err(Error::at(path))
 }
 
+/// As [`replace`], for a file that only its owner can read.
+pub(crate) fn replace_secret(path: &Path, text: &str) -> Result<(), Error> {
+    let replace = || {
+        make_folder(parent(path), 0o700)?;
+        let draft = NamedTempFile::new_in(parent(path))?;
+        fill(draft.as_file(), text)?;
+        draft.persist(path)?;
+        File::open(parent(path))?.sync_all()
+    };
+    replace().map_err(Error::at(path))
+}
+
 /// Syncs the files that `node` starts from. Whatever copied them to this host may not have, and a power cut
 /// would then leave a node that has data and cannot start.
 pub fn adopt_configuration(folder: &Folder, node: NodeId) -> Result<(), Error> {
@@ -59,7 +71,7 @@ pub fn adopt_configuration(folder: &Folder, node: NodeId) -> Result<(), Error> {
 
 /// Syncs a file, and each folder that leads to it. A file system that cannot sync, such as a read-only mount,
 /// has nothing to lose, and a folder that may not be read was not just made.
-fn adopt(path: &Path) -> Result<(), Error> {
+pub(crate) fn adopt(path: &Path) -> Result<(), Error> {
     use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
     let sync = |path: &Path| match File::open(path).and_then(|file| file.sync_all()) {
         Err(error)

@@ -16,6 +16,8 @@ use crate::{Address, Error, Folder, check, durable, keys, read_text};
 
 /// The version of the file's format.
 pub const VERSION: u32 = 1;
+/// Nodes and clients of 0.5.0 refuse a key that they do not know. So this setting, which they can do without, is a comment to them.
+const LEADER_REGION: &str = "#setting: leader_region =";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,6 +45,9 @@ pub struct ClusterFile {
     /// The leader proposes only batches that four replicas already hold, which costs a round trip.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub certify_first: bool,
+    /// Where the leader is to be while all is well. The file has it in a [comment](LEADER_REGION).
+    #[serde(skip)]
+    pub leader_region: Option<u8>,
     pub genesis: GenesisKeys,
     #[serde(default)]
     pub history: Retention,
@@ -161,6 +166,19 @@ impl ClusterFile {
     pub fn parse(text: &str, path: &Path) -> Result<Self, Error> {
         let mut file: Self = parse_toml(text, path, VERSION, check::cluster)?;
         file.folder = Folder::new(path.parent().unwrap_or(Path::new("")));
+        if let Some((at, value)) =
+            (1..).zip(text.lines()).find_map(|(at, line)| Some((at, line.strip_prefix(LEADER_REGION)?)))
+        {
+            let blame = |problem| Error::Line {
+                path: path.to_owned(),
+                line: at,
+                problem: format!("`leader_region`: {problem}"),
+            };
+            file.leader_region =
+                Some(value.trim().parse().map_err(|_| blame("must be a region's number".to_owned()))?);
+            check::leader_region(file.leader_region, file.layout().regions)
+                .map_err(|it| blame(it.problem))?;
+        }
         let (gateways, followers): (Vec<_>, Vec<_>) =
             (file.gateway_ids().collect(), file.follower_ids().collect());
         file.gateways.iter_mut().zip(gateways).for_each(|(it, id)| it.number = Some(id));
@@ -172,8 +190,18 @@ impl ClusterFile {
     pub fn save(&self, folder: &Folder) -> Result<(), Error> {
         let path = folder.cluster_file();
         check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
-        let text = toml::to_string(self).map_err(Error::at(&path))?;
-        durable::replace(&path, &text)
+        durable::replace(&path, &self.text().map_err(Error::at(&path))?)
+    }
+
+    fn text(&self) -> Result<String, toml::ser::Error> {
+        let comment = self.leader_region.map(|region| format!("{LEADER_REGION} {region}\n"));
+        Ok(comment.unwrap_or_default() + &toml::to_string(self)?)
+    }
+
+    /// The same in all files that say the same, however they are laid out. It fits a metric.
+    pub fn digest(&self) -> u32 {
+        let digest = Digest::of(self.text().unwrap_or_default().as_bytes());
+        u32::from_le_bytes(*digest.0.first_chunk().expect("32 bytes"))
     }
 
     /// How many shards are to have holders.
@@ -192,8 +220,13 @@ impl ClusterFile {
             shards: self.wanted_shards(),
             regions: std::array::from_fn(|index| self.replicas[index].region),
             round_trips_us: self.round_trips_ms.iter().map(micros).collect(),
-            pace_us: self.pace_us,
+            pace_us: self.pace_us.max(Self::default_pace_us()),
         }
+    }
+
+    /// A pace under the default is kept only while a machine has cores to spare. So all timers go by the default.
+    pub fn quick_pace_us(&self) -> Option<Micros> {
+        Some(self.pace_us).filter(|&pace_us| pace_us < Self::default_pace_us())
     }
 
     pub fn genesis(&self) -> Genesis {
@@ -207,9 +240,9 @@ impl ClusterFile {
 
     /// A hash of the settings that nodes should share, and that they read only when they start.
     pub fn settings_digest(&self) -> Digest {
-        let Layout { regions, round_trips_us, pace_us, .. } = self.layout();
+        let Layout { regions, round_trips_us, .. } = self.layout();
         let kept = format!("{:?}", (self.history, &self.store));
-        Digest::of(&codec::encode(&(regions, round_trips_us, pace_us, self.certify_first, kept)))
+        Digest::of(&codec::encode(&(regions, round_trips_us, self.pace_us, self.certify_first, kept)))
     }
 
     /// In the order of the entries. One with no number follows the one before.

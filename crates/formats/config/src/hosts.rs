@@ -25,6 +25,8 @@ pub struct HostList {
     /// See [`HostList::pace_us`].
     pub pace_us: Option<Micros>,
     pub round_trips_ms: Vec<Vec<f64>>,
+    /// See [`ClusterFile::leader_region`].
+    pub leader_region: Option<u8>,
     /// Each host's ports count up from here.
     #[serde(default = "HostList::default_first_port")]
     pub first_port: u16,
@@ -149,6 +151,7 @@ impl HostList {
             round_trips_ms: self.round_trips_ms.clone(),
             emulate: false,
             certify_first: before.is_some_and(|before| before.certify_first),
+            leader_region: self.leader_region,
             genesis,
             restore,
             epoch,

@@ -152,7 +152,7 @@ fn next_gateway(file: &ClusterFile) -> u16 {
     next(file, |node| if let NodeId::Gateway(id) = node { Some(id.0) } else { None })
 }
 
-fn next_follower(file: &ClusterFile) -> u16 {
+pub(crate) fn next_follower(file: &ClusterFile) -> u16 {
     next(file, |node| if let NodeId::Follower(id) = node { Some(id.0) } else { None })
 }
 

@@ -5,6 +5,7 @@ use std::fmt;
 
 use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
+use crate::numbering::next_follower;
 use crate::{Address, ClusterFile, Follower, NodeName};
 
 /// Fails if so many replicas' machines are shut out at once that a running venue would lose its quorum. A node that an
@@ -41,18 +42,23 @@ pub(crate) fn check_quorum_stays(
     Ok(())
 }
 
-/// Fails if an archive would become a plain follower. It would delete its old blocks, and may be alone in having them.
+/// Fails if a plain follower could get an archive's data folder, which goes by its number. It would delete the old blocks
+/// there, which may be the only copy. The cluster file does not say whether a removed follower was an archive.
 pub(crate) fn check_archives_stay(before: &ClusterFile, now: &ClusterFile) -> Result<(), String> {
-    let mut kept = before.follower_ids().filter(|&id| now.contains(NodeId::Follower(id)));
-    match kept.find(|&id| before.follower(id).archive && !now.follower(id).archive) {
-        None => Ok(()),
-        Some(id) => Err(format!(
-            "{} is an archive, and may have the only copy of old blocks, which a plain follower would delete. Put \
-             `archive = true` back. To run a plain follower there instead, give that line a new `number`, which \
-             leaves the archive's data folder as it is",
-            NodeId::Follower(id)
-        )),
+    for id in now.follower_ids().filter(|&id| !now.follower(id).archive) {
+        let node = NodeId::Follower(id);
+        let history = match before.contains(node) {
+            true if before.follower(id).archive => "is an archive",
+            false if before.generation(node) > 0 => "was removed, and may have been an archive",
+            _ => continue,
+        };
+        return Err(format!(
+            "{node} {history}. Its data folder may have the only copy of old blocks, which a plain follower would \
+             delete. Give that line `archive = true`, or `number = {}` to run a plain follower with a folder of its own",
+            next_follower(before).max(next_follower(now))
+        ));
     }
+    Ok(())
 }
 
 /// Gives each node that stayed on its host the ports that it had, and the others the lowest that are free.
@@ -115,25 +121,85 @@ pub enum Change {
         old_host: String,
         host: String,
     },
-    /// Its settings or its certificate, which it reads only when it starts.
+    /// Its settings, which it reads only when it starts.
     Restart {
+        node: NodeId,
+        host: String,
+    },
+    /// Only its certificate, or the authorities that it trusts.
+    Certificates {
         node: NodeId,
         host: String,
     },
 }
 
+impl ClusterFile {
+    /// Whether `node`, which started with the file `before`, would have to restart to go by this one.
+    pub fn asks_to_restart(&self, node: NodeId, before: &Self) -> bool {
+        let differs = || match node {
+            NodeId::Gateway(id) => before.gateway(id) != self.gateway(id),
+            NodeId::Relay(id) => before.relay(id) != self.relay(id),
+            NodeId::Follower(id) => {
+                let of = |file: &Self| Follower { archive_from: None, ..file.follower(id).clone() };
+                of(before) != of(self)
+            }
+            _ => before.listeners(node) != self.listeners(node),
+        };
+        before.contains(node)
+            && self.contains(node)
+            && (before.settings_digest() != self.settings_digest() || differs())
+    }
+
+    /// A line for each of the whole venue's settings that has another value in `next`.
+    pub fn settings_changed_in(&self, next: &Self) -> Vec<String> {
+        let settings = |file: &Self| {
+            let mut table = toml::Table::try_from(file).unwrap_or_default();
+            table.retain(|key, _| {
+                !["generations", "replica", "gateway", "follower", "relay", "first_shards"].contains(&key)
+            });
+            table.insert("regions".into(), file.layout().regions.to_vec().into());
+            table.extend(file.leader_region.map(|region| ("leader_region".into(), region.into())));
+            let mut flat = BTreeMap::new();
+            for (key, value) in table {
+                match value {
+                    toml::Value::Table(inner) => flat
+                        .extend(inner.iter().map(|(it, value)| (format!("{key}.{it}"), value.to_string()))),
+                    _ => drop(flat.insert(key, value.to_string())),
+                }
+            }
+            flat
+        };
+        let (old, new) = (settings(self), settings(next));
+        let keys = BTreeSet::from_iter(old.keys().chain(new.keys()));
+        let line = |key: &String| {
+            let [from, to] = [&old, &new].map(|it| it.get(key).map_or("not set", String::as_str));
+            (from != to).then(|| format!("{key}: {from} becomes {to}"))
+        };
+        keys.into_iter().filter_map(line).collect()
+    }
+
+    /// Fails with the cause if a node that goes by this file must not follow `next`.
+    pub fn check_successor(&self, next: &Self) -> Result<(), String> {
+        if next.venue_id() != self.venue_id() {
+            return Err(
+                "it is now another venue's. To change `shards`, edit the host list and run `tidewater init`"
+                    .into(),
+            );
+        }
+        if next.revision() < self.revision() {
+            return Err("it is now an older one, which may let in machines that were shut out since".into());
+        }
+        next.renumbered_since(self).map_or(Ok(()), |node| {
+            Err(format!(
+                "it now gives {node}'s address to another number. Give each gateway and follower in it the `number` that it \
+                 has had, or run `tidewater init`"
+            ))
+        })
+    }
+}
+
 /// The processes that differ between the two files, or whose certificates were `issued`.
 pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]) -> Vec<Change> {
-    let everywhere = before.settings_digest() != now.settings_digest();
-    let differs = |node| match node {
-        NodeId::Gateway(id) => before.gateway(id) != now.gateway(id),
-        NodeId::Relay(id) => before.relay(id) != now.relay(id),
-        NodeId::Follower(id) => {
-            let of = |file: &ClusterFile| Follower { archive_from: None, ..file.follower(id).clone() };
-            of(before) != of(now)
-        }
-        _ => before.listeners(node) != now.listeners(node),
-    };
     let nodes: BTreeSet<NodeId> = before.processes().chain(now.processes()).collect();
     let change = |node| {
         let host = |file: &ClusterFile| file.contains(node).then(|| file.host(node).to_owned());
@@ -143,9 +209,8 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
             (Some(old_host), Some(host)) if before.generation(node) != now.generation(node) => {
                 Change::Replaced { node, old_host, host }
             }
-            (_, Some(host)) if everywhere || differs(node) || issued.contains(&node) => {
-                Change::Restart { node, host }
-            }
+            (_, Some(host)) if now.asks_to_restart(node, before) => Change::Restart { node, host },
+            (_, Some(host)) if issued.contains(&node) => Change::Certificates { node, host },
             _ => return None,
         })
     };
@@ -164,6 +229,12 @@ impl fmt::Display for Change {
                 write!(f, "{node} has moved, and its key on {old_host} is shut out: start it on {host}")
             }
             Self::Restart { node, host } => write!(f, "{node} has changed: restart it on {host}"),
+            Self::Certificates { node, host } => {
+                write!(
+                    f,
+                    "{node} has new certificates: copy them to {host}, where it reads them with no restart"
+                )
+            }
         }
     }
 }

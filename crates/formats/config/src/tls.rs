@@ -6,6 +6,7 @@
 
 mod authority;
 mod decree;
+mod node;
 mod trust;
 
 use std::collections::HashSet;
@@ -18,13 +19,15 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
 
 pub use self::authority::{Authority, Rotation};
-pub use self::decree::{DecreeVerifier, sign_decree};
+pub use self::decree::sign_decree;
+pub use self::node::NodeTls;
 pub use self::trust::Trust;
 use crate::{ClusterFile, Error, Folder};
 
@@ -80,18 +83,24 @@ pub fn monitor_config(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error>
         return peer_client_config(folder, node);
     }
     let key = PrivateKeyDer::from_pem_file(&path).map_err(Error::at(&path))?;
-    let config = client_builder(&folder.ca_certificate())?.with_client_auth_cert(certificates(&path)?, key);
+    let ca = folder.ca_certificate();
+    let config = client_builder(&ca, certificates(&ca)?)?.with_client_auth_cert(certificates(&path)?, key);
     Ok(Arc::new(config.map_err(Error::at(&path))?))
 }
 
 /// For a trading client: trusts the authority in the PEM file `ca`, and nothing else.
 pub fn client_config(ca: &Path) -> Result<Arc<ClientConfig>, Error> {
-    Ok(Arc::new(client_builder(ca)?.with_no_client_auth()))
+    Ok(Arc::new(client_builder(ca, certificates(ca)?)?.with_no_client_auth()))
 }
 
 /// For a gateway's client ports. Clients prove who they are by a signed challenge instead.
 pub fn gateway_config(folder: &Folder, gateway: GatewayId) -> Result<Arc<ServerConfig>, Error> {
-    server_config(folder, NodeId::Gateway(gateway), WebPkiClientVerifier::no_client_auth())
+    let node = NodeId::Gateway(gateway);
+    server_config(
+        &folder.certificate_key(node),
+        credentials(folder, node)?,
+        WebPkiClientVerifier::no_client_auth(),
+    )
 }
 
 /// What logins at `gateway` sign besides their challenge.
@@ -101,14 +110,12 @@ pub fn gateway_certificate_hash(folder: &Folder, gateway: GatewayId) -> Result<C
 
 /// For the links that `node` dials.
 pub fn peer_client_config(folder: &Folder, node: NodeId) -> Result<Arc<ClientConfig>, Error> {
-    let (chain, key) = credentials(folder, node)?;
-    let config = client_builder(&folder.ca_certificate())?.with_client_auth_cert(chain, key);
-    Ok(Arc::new(config.map_err(Error::at(&folder.certificate_key(node)))?))
+    NodeTls::load(folder, node).map(|it| it.client)
 }
 
 /// For the links that `node` accepts. The other end must show a certificate of the venue.
 pub fn peer_server_config(folder: &Folder, node: NodeId) -> Result<Arc<ServerConfig>, Error> {
-    server_config(folder, node, verifier(&folder.ca_certificate(), certificates(&folder.ca_certificate())?)?)
+    NodeTls::load(folder, node).map(|it| it.server)
 }
 
 /// `trusted` came from the file `ca`.
@@ -118,22 +125,24 @@ fn verifier(ca: &Path, trusted: Vec<CertificateDer<'_>>) -> Result<Arc<dyn Clien
         .map_err(Error::at(ca))
 }
 
-fn client_builder(ca: &Path) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
+fn client_builder(
+    ca: &Path,
+    trusted: Vec<CertificateDer<'_>>,
+) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
     let builder = ClientConfig::builder_with_details(provider(), Arc::new(Clock))
         .with_protocol_versions(&[&rustls::version::TLS13]);
-    Ok(builder.map_err(Error::at(ca))?.with_root_certificates(roots(ca, certificates(ca)?)?))
+    Ok(builder.map_err(Error::at(ca))?.with_root_certificates(roots(ca, trusted)?))
 }
 
 fn server_config(
-    folder: &Folder,
-    node: NodeId,
+    key_path: &Path,
+    (chain, key): Credentials,
     verifier: Arc<dyn ClientCertVerifier>,
 ) -> Result<Arc<ServerConfig>, Error> {
-    let (chain, key) = credentials(folder, node)?;
     let mut config = ServerConfig::builder_with_details(provider(), Arc::new(Clock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
-        .map_err(Error::at(&folder.certificate_key(node)))?;
+        .map_err(Error::at(key_path))?;
     // Connections are long-lived, so resumption would save little and cost memory for each.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
@@ -171,15 +180,25 @@ fn roots(ca: &Path, trusted: Vec<CertificateDer<'_>>) -> Result<Arc<RootCertStor
     Ok(Arc::new(roots))
 }
 
-fn credentials(
-    folder: &Folder,
-    node: NodeId,
-) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Error> {
-    let key_path = folder.certificate_key(node);
-    Ok((
-        certificates(&folder.certificate(node))?,
-        PrivateKeyDer::from_pem_slice(&read(&key_path)?).map_err(Error::at(&key_path))?,
-    ))
+/// A chain of certificates, and the key of the first.
+type Credentials = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+fn credentials(folder: &Folder, node: NodeId) -> Result<Credentials, Error> {
+    let (chain, key_path) = (certificates(&folder.certificate(node))?, folder.certificate_key(node));
+    key_of(&chain, &key_path, &read(&key_path)?).map(|key| (chain, key))
+}
+
+/// A key's file holds both the old and the new key while [a delivery](crate::HostFiles) replaces the certificate.
+fn key_of(
+    chain: &[CertificateDer<'static>],
+    path: &Path,
+    pem: &[u8],
+) -> Result<PrivateKeyDer<'static>, Error> {
+    let fits = |key: &PrivateKeyDer<'_>| {
+        CertifiedKey::from_der(chain.to_vec(), key.clone_key(), &provider()).is_ok()
+    };
+    let found = PrivateKeyDer::pem_slice_iter(pem).map_while(Result::ok).find(fits);
+    found.ok_or_else(|| Error::at(path)("it holds no PEM key that fits the certificate"))
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {
@@ -187,8 +206,12 @@ fn read(path: &Path) -> Result<Vec<u8>, Error> {
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    parse_certificates(path, &read(path)?)
+}
+
+fn parse_certificates(path: &Path, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Error> {
     let found: Vec<_> =
-        CertificateDer::pem_slice_iter(&read(path)?).collect::<Result<_, _>>().map_err(Error::at(path))?;
+        CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().map_err(Error::at(path))?;
     if found.is_empty() {
         return Err(Error::at(path)("it holds no PEM certificate"));
     }

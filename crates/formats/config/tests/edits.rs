@@ -195,3 +195,19 @@ fn an_archive_cannot_become_a_plain_follower() {
     let (_, changes) = init(&dir, &renumbered.replace("follower = 0", "follower = 1"), &[]).unwrap();
     assert!(changes.contains(&"follower-0 is removed: stop it on 10.0.0.40".to_owned()), "{changes:?}");
 }
+
+#[test]
+fn a_removed_followers_number_comes_back_only_as_an_archive() {
+    let (dir, _) = venue(EXAMPLE);
+    let is_its_line = |line: &&str| line.contains("archive = true");
+    let without = Vec::from_iter(EXAMPLE.lines().filter(|it| !is_its_line(it))).join("\n");
+    let (removed, changes) = init(&dir, &without.replace(", follower = 0", ""), &[]).unwrap();
+    assert!(changes.contains(&"follower-0 is removed: stop it on 10.0.0.40".to_owned()), "{changes:?}");
+
+    let refusal = init(&dir, &EXAMPLE.replace(", archive = true", ""), &[]).unwrap_err();
+    assert!(refusal.contains("follower-0 was removed") && refusal.contains("`number = 1`"), "{refusal}");
+    assert_eq!(ClusterFile::load(&removed.folder.cluster_file()).unwrap(), removed);
+
+    let (_, changes) = init(&dir, EXAMPLE, &[]).unwrap();
+    assert!(changes.contains(&"follower-0 is new: start it on 10.0.0.40".to_owned()), "{changes:?}");
+}

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Transfer;
 use tidewater_types::fees::HolderFees;
+use tidewater_types::grants::{Closure, Delegation, Dismissal, Lift};
+use tidewater_types::later::Delimited;
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::risk::Control;
@@ -13,8 +15,10 @@ use tidewater_types::units::{Catalog, format_micros, parse_micros};
 use tidewater_types::{self as wire, AccountId, HolderId, PublicKey, SenderId, venue};
 use utoipa::ToSchema;
 
+use crate::grants::slippage;
 use crate::{
-    Admin, Decimal, Hex, Key, Label, Ladder, Limits, Order, OrderName, Protection, Result, Terms, Tier, each,
+    Admin, Budget, Close, Decimal, Hex, Key, Label, Ladder, Limits, Order, OrderName, Protection, Result,
+    Terms, Tier, each,
 };
 
 /// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
@@ -85,9 +89,27 @@ pub enum Action {
         expires_ms: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         limits: Option<Limits>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        budget: Option<Budget>,
+        /// Lets the agent change the account's leverage and margin mode.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        may_set_leverage: bool,
     },
-    /// A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, and revoke its agents
-    /// other than supervisors.
+    /// Ends an agent's breach, stops the closing that it began, and counts losses afresh.
+    LiftBreach {
+        account: u32,
+        agent: u32,
+    },
+    /// Has the venue close the account's positions, for its owner or a supervisor. No `markets` means all of them.
+    ClosePositions {
+        account: u32,
+        #[serde(default)]
+        markets: Vec<String>,
+        /// How far from the mark they may be closed. 100 if left out, and a supervisor may not allow more.
+        max_slippage_bps: Option<u16>,
+    },
+    /// A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, close its positions, and
+    /// revoke its agents other than supervisors.
     GrantSupervisor {
         account: u32,
         agent: u32,
@@ -96,6 +118,8 @@ pub enum Action {
     Revoke {
         account: u32,
         agent: u32,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        close: Option<Close>,
     },
     /// Registers an agent key that draws on the sender's own share.
     MintAgent {
@@ -279,9 +303,7 @@ impl Action {
                 amount: amount.money()?,
             }
             .into(),
-            Self::ReduceOnly { market } => {
-                operate(Operation::ReduceOnly(wire::later::Delimited(catalog.id(market)?)))
-            }
+            Self::ReduceOnly { market } => operate(Operation::ReduceOnly(Delimited(catalog.id(market)?))),
             Self::SetTiers { market, tiers } => {
                 let market = catalog.id(market)?;
                 operate(
@@ -296,9 +318,7 @@ impl Action {
                 operate(HolderFees { holder: HolderId(holder), rates: rates.map(Into::into) }.into())
             }
             Self::AddAccount {} => A::AddAccount,
-            &Self::PreventSelfTrades { across_accounts } => {
-                A::PreventSelfTrades(wire::later::Delimited(across_accounts))
-            }
+            &Self::PreventSelfTrades { across_accounts } => A::PreventSelfTrades(Delimited(across_accounts)),
             &Self::SetSigner { signer } => A::SetSigner(Box::new(signer.into())),
             &Self::Transfer { from, to, ref amount } => A::Transfer(Box::new(Transfer {
                 from: AccountId(from),
@@ -318,17 +338,40 @@ impl Action {
             &Self::DeadMan { at_ms, client: Some(client) } => {
                 wire::orders::ClientSwitch { client, at: at_ms }.into()
             }
-            Self::Grant { account, agent, markets, expires_ms, limits } => {
+            Self::Grant { account, agent, markets, expires_ms, limits, budget, may_set_leverage } => {
                 let (account, agent, expires) = (AccountId(*account), SenderId(*agent), *expires_ms);
                 let markets = each(markets, |symbol| catalog.id(symbol))?;
+                let budget = budget.as_ref().map(Budget::resolve).transpose()?;
                 match limits.as_ref().map(Limits::resolve).transpose()? {
+                    limits if budget.is_some() || *may_set_leverage => {
+                        let (limits, budget) = (limits.unwrap_or_default(), budget.unwrap_or_default());
+                        let may_set_leverage = *may_set_leverage;
+                        let it =
+                            Delegation { account, agent, markets, expires, limits, budget, may_set_leverage };
+                        A::Delegate(Delimited(it).into())
+                    }
                     None => A::Grant { account, agent, markets, expires },
                     Some(limits) => {
                         A::GrantWithin(LimitedGrant { account, agent, markets, expires, limits }.into())
                     }
                 }
             }
-            &Self::Revoke { account, agent } => {
+            &Self::LiftBreach { account, agent } => {
+                Lift { account: AccountId(account), agent: SenderId(agent) }.into()
+            }
+            &Self::ClosePositions { account, ref markets, max_slippage_bps } => Closure {
+                account: AccountId(account),
+                markets: each(markets, |symbol| catalog.id(symbol))?,
+                max_slippage_bps: slippage(max_slippage_bps),
+            }
+            .into(),
+            &Self::Revoke { account, agent, close: Some(close) } => Dismissal {
+                account: AccountId(account),
+                agent: SenderId(agent),
+                max_slippage_bps: slippage(close.max_slippage_bps),
+            }
+            .into(),
+            &Self::Revoke { account, agent, close: None } => {
                 A::Revoke { account: AccountId(account), agent: SenderId(agent) }
             }
             Self::MintAgent { public_key, proof } => {
@@ -391,19 +434,28 @@ impl Action {
             },
             A::DeadMan { at } => Self::DeadMan { at_ms: *at, client: None },
             A::ClientDeadMan(it) => Self::DeadMan { at_ms: it.0.at, client: Some(it.0.client) },
-            A::Grant { account, agent, markets, expires } => Self::Grant {
-                account: account.0,
-                agent: agent.0,
-                markets: each(markets, |&market| catalog.symbol(market))?,
-                expires_ms: *expires,
-                limits: None,
+            A::Grant { .. } | A::GrantWithin(_) | A::Delegate(_) => {
+                let it = action.delegation().expect("it is a grant");
+                Self::Grant {
+                    account: it.account.0,
+                    agent: it.agent.0,
+                    markets: each(&it.markets, |&market| catalog.symbol(market))?,
+                    expires_ms: it.expires,
+                    limits: (!matches!(action, A::Grant { .. })).then(|| it.limits.into()),
+                    budget: matches!(action, A::Delegate(_)).then(|| it.budget.into()),
+                    may_set_leverage: it.may_set_leverage,
+                }
+            }
+            A::LiftBreach(it) => Self::LiftBreach { account: it.0.account.0, agent: it.0.agent.0 },
+            A::RevokeAndClose(Delimited(it)) => Self::Revoke {
+                account: it.account.0,
+                agent: it.agent.0,
+                close: Some(Close { max_slippage_bps: Some(it.max_slippage_bps) }),
             },
-            A::GrantWithin(grant) => Self::Grant {
-                account: grant.account.0,
-                agent: grant.agent.0,
-                markets: each(&grant.markets, |&market| catalog.symbol(market))?,
-                expires_ms: grant.expires,
-                limits: Some(grant.limits.into()),
+            A::ClosePositions(it) => Self::ClosePositions {
+                account: it.0.account.0,
+                markets: each(&it.0.markets, |&market| catalog.symbol(market))?,
+                max_slippage_bps: Some(it.0.max_slippage_bps),
             },
             A::PlaceWith(placement) => Order::describe_placement(placement, None, None, catalog)?,
             A::PlaceLabelled(it) => {
@@ -438,7 +490,7 @@ impl Action {
             A::Protect(protection) => {
                 Self::Protect { protection: protection.as_deref().map(|&it| it.into()) }
             }
-            A::Revoke { account, agent } => Self::Revoke { account: account.0, agent: agent.0 },
+            A::Revoke { account, agent } => Self::Revoke { account: account.0, agent: agent.0, close: None },
             A::MintAgent { public_key, proof } => {
                 Self::MintAgent { public_key: Hex(public_key.0), proof: Hex(**proof) }
             }
@@ -520,7 +572,7 @@ impl MarketSpec {
         Ok(spec)
     }
 
-    pub(crate) fn describe(spec: &venue::MarketSpec) -> Self {
+    pub fn describe(spec: &venue::MarketSpec) -> Self {
         Self {
             symbol: spec.symbol.clone(),
             tick: Decimal(spec.format_price(tidewater_types::Price(1))),

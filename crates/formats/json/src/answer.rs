@@ -113,6 +113,12 @@ pub enum Answer {
         accounts: Vec<AccountSummary>,
         more: bool,
     },
+    /// One page, in order of account and agent. Ask again after the last while `more`.
+    Grants {
+        height: u64,
+        grants: Vec<crate::FullGrant>,
+        more: bool,
+    },
     Signers {
         signers: Vec<crate::link::Signer>,
     },
@@ -190,7 +196,7 @@ pub struct Grant {
     /// Empty for all markets.
     pub markets: Vec<String>,
     pub expires_ms: Option<u64>,
-    /// The agent cannot trade, but may cancel any order and revoke other agents. Left out if false.
+    /// The agent cannot trade, but may cancel any order, close positions and revoke other agents. Left out if false.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub supervisor: bool,
 }
@@ -313,6 +319,11 @@ impl Answer {
                 };
                 Self::Accounts { accounts: accounts.iter().map(summary).collect(), more: *more }
             }
+            A::Grants { height, grants, more } => Self::Grants {
+                height: height.0,
+                grants: each(grants, |it| crate::FullGrant::describe(it, catalog))?,
+                more: *more,
+            },
             A::Signers(signers) => Self::Signers { signers: signers.iter().map(|&it| it.into()).collect() },
             &A::Usage(usage) => Self::Usage { usage: usage.into() },
             A::Details(details) => Self::Details { details: Details::describe(details, catalog)? },

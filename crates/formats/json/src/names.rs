@@ -20,8 +20,8 @@ fn spelt(typed: &str) -> String {
     SHORT_FORMS.iter().find(|(short, _)| *short == word).map_or(word, |(_, long)| (*long).into())
 }
 
-/// Declares a twin of a binary enum, so that a new variant there does not compile until it is named here.
-macro_rules! twins {
+/// Declares a mirror of a binary enum, so that a new variant there does not compile until it is named here.
+macro_rules! mirrors {
     ($($(#[$doc:meta])* $name:ident = $wire:ty { $($(#[$attribute:meta])* $variant:ident),* $(,)? })*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -62,7 +62,7 @@ macro_rules! twins {
     )*};
 }
 
-twins! {
+mirrors! {
     Side = wire::Side { Buy, Sell }
 
     TimeInForce = wire::TimeInForce { GoodTillCancelled, PostOnly, ImmediateOrCancel, FillOrKill, Market }
@@ -78,6 +78,10 @@ twins! {
 
     /// What a named operator key may do.
     Role = wire::operators::Role { Halts, Markets, Customers, Money }
+
+    /// What follows when an agent's loss limit is reached. Either way the agent may then only close positions. With `close` the
+    /// venue closes those in the grant's markets. With `freeze` they stay, so losses may go on.
+    OnBreach = wire::grants::OnBreach { Close, Freeze }
 
     /// Why the engine rejected a message.
     Rejection = wire::Rejection {
@@ -103,6 +107,7 @@ twins! {
         TriggerReached, TooManyStops, NotLinkable,
         BadLeverage, BadTiers, MarginModeLocked, NotIsolated,
         AwaitsApproval, UnknownProposal, ReferenceTaken, ReferenceUnclear,
+        TotalValue, LossLimit, LeverageNotGranted, NoGrant,
         #[serde(skip_deserializing)]
         Unknown,
     }

@@ -199,6 +199,21 @@ impl FillRow {
     }
 }
 
+impl From<OrderStatus> for OrderState {
+    fn from(status: OrderStatus) -> Self {
+        match status {
+            OrderStatus::Waiting(_) => Self::Waiting,
+            OrderStatus::Open => Self::Open,
+            OrderStatus::Filled => Self::Filled,
+            OrderStatus::Cancelled => Self::Cancelled,
+            OrderStatus::Removed(cause) => Self::Removed { cause: cause.into() },
+            OrderStatus::Lapsed => Self::Lapsed,
+            OrderStatus::Unknown(_) => Self::Unknown,
+            OrderStatus::Rejected(reason) => Self::Rejected { reason: reason.into() },
+        }
+    }
+}
+
 /// The last is its expiry.
 type WithTerms = (PastOrder, Option<Label>, Option<Trigger>, Option<u64>);
 
@@ -207,16 +222,6 @@ impl OrderRow {
         &Row { cursor, time, item: (item, label, trigger, expires_ms) }: &Row<WithTerms>,
         catalog: &Catalog,
     ) -> Result<Self> {
-        let status = match item.status {
-            OrderStatus::Waiting(_) => OrderState::Waiting,
-            OrderStatus::Open => OrderState::Open,
-            OrderStatus::Filled => OrderState::Filled,
-            OrderStatus::Cancelled => OrderState::Cancelled,
-            OrderStatus::Removed(cause) => OrderState::Removed { cause: cause.into() },
-            OrderStatus::Lapsed => OrderState::Lapsed,
-            OrderStatus::Unknown(_) => OrderState::Unknown,
-            OrderStatus::Rejected(reason) => OrderState::Rejected { reason: reason.into() },
-        };
         let (order, filled) = match (catalog.spec(item.order.market), item.status) {
             (Err(_), OrderStatus::Rejected(reason))
                 if catalog.is_current || reason == tidewater_types::Rejection::UnknownMarket =>
@@ -234,7 +239,7 @@ impl OrderRow {
             name: item.name.into(),
             order,
             filled: Decimal(filled),
-            status,
+            status: item.status.into(),
         })
     }
 }

@@ -157,6 +157,20 @@ pub enum Record {
         /// What its grant's largest order kept out of `order`.
         withheld: Decimal,
     },
+    /// The removal of the agent's orders follows.
+    Breach {
+        breach: crate::Breach,
+    },
+    /// The venue has closed some of a position, or has found none left to close. Its fills come before this, and it will try
+    /// again for what is `left`.
+    Closed {
+        account: u32,
+        market: String,
+        /// Whose breach or revocation it follows.
+        agent: Option<u32>,
+        filled: Decimal,
+        left: Decimal,
+    },
 }
 
 /// An order is named by its sender and its key.
@@ -178,7 +192,8 @@ pub struct Fill {
     pub taker: Option<Party>,
 }
 
-/// One side of a fill. A liquidated taker has no order, and in auto-deleveraging neither side has.
+/// One side of a fill. A taker whose position the venue liquidates or closes has no order, and in auto-deleveraging neither
+/// side has.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Party {
     pub account: u32,
@@ -207,6 +222,7 @@ pub enum Removal {
     Pair,
     Entry,
     Expired,
+    Breach,
     #[serde(skip_deserializing)]
     Unknown,
 }
@@ -272,6 +288,7 @@ impl From<block::Removal> for Removal {
             R::Pair(_) => Self::Pair,
             R::Entry(_) => Self::Entry,
             R::Expired(_) => Self::Expired,
+            R::Breach(_) => Self::Breach,
             R::Unknown(_) => Self::Unknown,
         }
     }
@@ -377,6 +394,17 @@ impl Record {
                 Self::Mark { market: spec.symbol.clone(), price: Decimal(spec.format_price(price)) }
             }
             R::Capacity { per_s } => Self::Capacity { per_s },
+            R::Breach(Delimited(ref it)) => Self::Breach { breach: (**it).into() },
+            R::Closed(Delimited(it)) => {
+                let spec = catalog.spec(it.market)?;
+                Self::Closed {
+                    account: it.account.0,
+                    market: spec.symbol.clone(),
+                    agent: it.agent.map(|agent| agent.0),
+                    filled: Decimal(spec.format_lots(it.filled)),
+                    left: Decimal(spec.format_lots(it.left)),
+                }
+            }
             R::IsolatedMargin(it) => Self::IsolatedMargin {
                 account: it.0.account.0,
                 market: catalog.symbol(it.0.market)?,

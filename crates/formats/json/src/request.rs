@@ -187,6 +187,17 @@ pub enum Query {
     Accounts {
         after: Option<u32>,
     },
+    /// An account's grants, with their limits and how much of them is used. An agent that is no supervisor gets only its own.
+    Grants {
+        account: u32,
+        /// The last agent of the page before.
+        after: Option<u32>,
+    },
+    /// Those that the sender holds, on any account. It is answered with `grants`.
+    OwnGrants {
+        /// The last account of the page before.
+        after: Option<u32>,
+    },
     /// The numbers behind the outcome of one of the sender's own keys.
     Details {
         key: Key,
@@ -324,6 +335,10 @@ impl Query {
             Self::Risk {} => Q::Risk,
             Self::Signers {} => Q::Signers,
             Self::Accounts { after } => Q::Accounts { after: after.map(AccountId) },
+            Self::Grants { account, after } => {
+                Q::Grants { account: AccountId(account), after: after.map(SenderId) }
+            }
+            Self::OwnGrants { after } => Q::OwnGrants { after: after.map(AccountId) },
             Self::Details { key } => Q::Details { key: key.0 },
             Self::Tickers { ref market } => {
                 Q::Market(MarketQuery::FullTickers { market: resolve_any(market, catalog)? })
@@ -396,6 +411,8 @@ impl Query {
             Q::Risk => Self::Risk {},
             Q::Signers => Self::Signers {},
             Q::Accounts { after } => Self::Accounts { after: after.map(|account| account.0) },
+            Q::Grants { account, after } => Self::Grants { account: account.0, after: after.map(|it| it.0) },
+            Q::OwnGrants { after } => Self::OwnGrants { after: after.map(|it| it.0) },
             Q::Details { key } => Self::Details { key: Key(key) },
             Q::Market(query) => describe_query(query, catalog)?,
             Q::Past(PastQuery::Certificate { sender, key }) => {

@@ -23,6 +23,8 @@ pub struct ClassUsage {
     pub share_per_s: u32,
     /// What the holder has lately offered through all of its keys and gateways, refused or not.
     pub offered_per_s: u32,
+    /// The share less that. A message beyond it may be throttled, and is then told when to retry.
+    pub left_per_s: u32,
     /// What its messages have lately cost, as a percentage of their list price.
     pub cost_percent: u32,
 }
@@ -34,6 +36,7 @@ impl From<wire::query::usage::Usage> for Usage {
             limited: it.is_limited,
             share_per_s: it.share_per_s,
             offered_per_s: it.offered_per_s,
+            left_per_s: it.left_per_s(),
             cost_percent: it.cost_percent,
         });
         Self {

@@ -153,6 +153,11 @@ pub enum Action {
     PreventSelfTrades(Delimited<bool>),
     /// As `DeadMan`, with a switch for each client of the sender.
     ClientDeadMan(Delimited<crate::orders::ClientSwitch>),
+    /// A grant that has a budget, or lets its agent set leverage.
+    Delegate(Box<Delimited<crate::grants::Delegation>>),
+    LiftBreach(Delimited<crate::grants::Lift>),
+    RevokeAndClose(Delimited<crate::grants::Dismissal>),
+    ClosePositions(Box<Delimited<crate::grants::Closure>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -254,6 +259,8 @@ impl Action {
             Self::PlaceWith(placement) => Some(placement.order.class()),
             Self::PlaceUntil(it) => Some(it.0.placement.order.class()),
             Self::PreventSelfTrades(_) => Some(Class::Take),
+            Self::Delegate(_) | Self::LiftBreach(_) | Self::ClosePositions(_) => Some(Class::Take),
+            Self::RevokeAndClose(_) => Some(Class::Exit),
             Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),
             Self::Grant { .. } | Self::GrantWithin(_) | Self::MintAgent { .. } | Self::Withdraw { .. } => {
                 Some(Class::Take)
@@ -267,6 +274,9 @@ impl Action {
     pub fn is_known_under(&self, rules: Rules) -> bool {
         match self {
             Self::ClientDeadMan(_) => rules.has(Fix::ClientsKeepOwnSwitches),
+            Self::Delegate(_) | Self::LiftBreach(_) | Self::RevokeAndClose(_) | Self::ClosePositions(_) => {
+                rules.has(Fix::GrantsHaveBudgets)
+            }
             Self::Operate(it)
                 if let Operation::Admin(Admin::RecallPayment(_) | Admin::RecallStop(_)) = **it =>
             {

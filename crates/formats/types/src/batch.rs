@@ -8,7 +8,7 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-pub use self::plain::{Plain, PlainKind};
+pub use self::plain::{CancelBytes, Plain, PlainBytes, PlainKind};
 use crate::attempt::Attempt;
 use crate::login::Signatory;
 use crate::stamp::Stamp;
@@ -26,6 +26,12 @@ pub enum LaneKind {
 }
 
 impl LaneKind {
+    /// Whether its batches may be proposed before they are certified. Voters of earlier rules take every order that is
+    /// proposed to be certified.
+    pub fn may_overlap(self, rules: crate::seal::Rules) -> bool {
+        self != Self::Orders || rules >= crate::seal::Rules::V6
+    }
+
     pub const ALL: [Self; 3] = [Self::Cancels, Self::Heavy, Self::Orders];
 
     pub fn of(class: Option<Class>) -> Self {

@@ -132,6 +132,9 @@ pub enum Record {
     IsolatedMargin(crate::later::Delimited<crate::margin::MarginChange>),
     /// The mark at which a position is liquidated. Its `Fill` is the next record. Rules 4 have none.
     Mark(Delimited<Mark>),
+    /// The removal of the agent's orders follows.
+    Breach(Delimited<Box<crate::grants::Breach>>),
+    Closed(Delimited<crate::grants::Closed>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -165,7 +168,8 @@ impl Fill {
     }
 }
 
-/// One side of a fill. A liquidated taker has no order, and in auto-deleveraging neither side has.
+/// One side of a fill. A taker whose position the venue liquidates or closes has no order, and in auto-deleveraging neither
+/// side has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Party {
     pub account: AccountId,
@@ -204,11 +208,15 @@ pub enum Removal {
     Entry(Delimited<()>),
     /// See [`Self::EXPIRED`].
     Expired(Delimited<()>),
+    /// See [`Self::BREACH`].
+    Breach(Delimited<()>),
     /// One that a [later release](crate::later) added.
     Unknown(crate::later::Skipped) = 255,
 }
 
 impl Removal {
+    /// The account has lost as much as the grant of the order's sender allows.
+    pub const BREACH: Self = Self::Breach(Delimited(()));
     /// It was good till a time that has passed.
     pub const EXPIRED: Self = Self::Expired(Delimited(()));
     /// The other order of its pair has filled or fired.

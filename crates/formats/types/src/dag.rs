@@ -171,6 +171,11 @@ impl Anchor {
         self.next_rules.unwrap_or(self.rules)
     }
 
+    /// Whether it may take a lane of this kind further than that is certified.
+    pub fn overlaps(&self, kind: LaneKind) -> bool {
+        self.constants.overlap && kind.may_overlap(self.rules)
+    }
+
     /// The number of shards that holders are dealt to.
     pub fn dealt(&self) -> u8 {
         self.cut.shards().saturating_sub(self.undealt)
@@ -271,7 +276,7 @@ pub struct Link {
 /// The settings that went into an anchor. They travel with it, so that no replica's own enter the order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Constants {
-    /// Whether cancel lanes may be taken further than they are certified.
+    /// Whether lanes may be taken further than they are certified. See [`Anchor::overlaps`].
     pub overlap: bool,
     /// Whether a seal may pass what is held back in the heavy lanes, since the venue is overloaded.
     pub passes_heavy: bool,

@@ -57,6 +57,22 @@ pub fn slice(file: &[u8], offset: u64, length: usize) -> Vec<u8> {
 pub struct Space {
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// `free_bytes` is less than the file system says, since it would run out of inodes first.
+    pub lacks_inodes: bool,
+}
+
+impl Space {
+    /// Each is what is free, and the total. A disk is as full as the scarcer of the two makes it. Some file systems have no limit
+    /// on inodes, and give 0 for their total.
+    pub fn new([free_bytes, total_bytes]: [u64; 2], [free_inodes, total_inodes]: [u64; 2]) -> Self {
+        let by_inodes = (u128::from(total_bytes) * u128::from(free_inodes)).checked_div(total_inodes.into());
+        let fewer_bytes = by_inodes.and_then(|bytes| u64::try_from(bytes).ok()).filter(|&it| it < free_bytes);
+        Self {
+            free_bytes: fewer_bytes.unwrap_or(free_bytes),
+            total_bytes,
+            lacks_inodes: fewer_bytes.is_some(),
+        }
+    }
 }
 
 /// The unit of [`Disk::write`]: offsets and lengths are multiples of it.
@@ -69,6 +85,12 @@ pub trait Disk: Send {
 
     /// Makes a file of zeros, so that later writes to it change no metadata.
     fn prepare(&mut self, name: &str, length: u64) -> Ticket;
+
+    /// The same with only its room set aside, where the file system can. That spares writing it twice, but each first
+    /// write to a part of it changes metadata.
+    fn reserve(&mut self, name: &str, length: u64) -> Ticket {
+        self.prepare(name, length)
+    }
 
     /// Replaces a whole file and syncs it. A crash leaves the old content or the new.
     fn put(&mut self, name: &str, producer: Producer) -> Ticket;

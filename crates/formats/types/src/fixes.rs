@@ -14,6 +14,12 @@ pub enum Fix {
     FiredStopGivesWayLast,
     /// The operator can tell the engine what rules 4 did not note of a payment or a stop.
     OperatorRecallsRules4,
+    /// A grant may have a [budget](crate::grants), and the venue closes positions when it is asked to.
+    GrantsHaveBudgets,
+    /// A new grant lets its agent change leverage and the margin mode only if it says so.
+    LeverageNeedsGrant,
+    /// While a holder floods with takes that are being cut, nobody may pass its share because the venue seems to have room.
+    FloodLeavesNoRoom,
 }
 
 impl Rules {

@@ -63,9 +63,10 @@ pub enum Command {
     Require(Rules),
 }
 
-/// What a machine asks for, what its links still hold of all that it sent before, and how long its last turn took.
+/// What a machine asks for, what its links still hold of all that it sent before, how long its last turn took, and what pace its
+/// host affords.
 #[derive(Debug, Default)]
-pub struct Outbox(pub Vec<Command>, SendQueues, Micros);
+pub struct Outbox(pub Vec<Command>, SendQueues, Micros, Option<Micros>);
 
 impl Outbox {
     /// As of the end of the machine's last turn.
@@ -84,6 +85,15 @@ impl Outbox {
 
     pub fn set_turn_us(&mut self, turn_us: Micros) {
         self.2 = turn_us;
+    }
+
+    /// The time between two batches, syncs or anchors. It is less than the layout's, `usual_us`, only while there are cores to spare.
+    pub fn pace_us(&self, usual_us: Micros) -> Micros {
+        self.3.unwrap_or(usual_us).min(usual_us)
+    }
+
+    pub fn set_quick_pace_us(&mut self, pace_us: Option<Micros>) {
+        self.3 = pace_us;
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -189,8 +189,8 @@ pub struct Sweep {
     pub pending: u32,
 }
 
-/// A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, and revoke its agents other than
-/// supervisors.
+/// A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, [close](crate::grants::Closure)
+/// its positions, and revoke its agents other than supervisors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Supervisor {
     pub account: AccountId,
@@ -283,10 +283,8 @@ impl Action {
     pub fn cost(&self) -> u32 {
         match self {
             Self::CancelMany { orders } => orders.len().max(1) as u32,
-            Self::Grant { markets, .. } => markets.len().max(1) as u32,
-            Self::GrantWithin(grant) => grant.markets.len().max(1) as u32,
             Self::Quote(ladder) if !ladder.cancels_only => ladder.quotes().count().max(1) as u32,
-            _ => 1,
+            _ => self.listed_markets().len().max(1) as u32,
         }
     }
 }

@@ -173,6 +173,19 @@ pub enum Rejection {
          or funded insurance. `operator log` shows which"
     )]
     ReferenceUnclear,
+    #[error(
+        "the account's positions and open orders would be worth more than the agent's grant allows in all"
+    )]
+    TotalValue,
+    #[error(
+        "the account has lost as much as the agent's grant allows, so the agent may only close positions, near the mark. \
+         The owner can lift the breach"
+    )]
+    LossLimit,
+    #[error("the agent's grant does not let it change leverage or the margin mode; the owner can grant that")]
+    LeverageNotGranted,
+    #[error("that agent has no grant to trade the account, so nothing was changed")]
+    NoGrant,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]
     Unknown = 255,

@@ -115,6 +115,15 @@ pub enum Query {
         account: AccountId,
         after: Option<OrderRef>,
     },
+    /// An account's grants, with their limits and how much of them is used. An agent that is no supervisor gets only its own.
+    Grants {
+        account: AccountId,
+        after: Option<SenderId>,
+    },
+    /// Those that the asker holds, on any account. It is answered with `Grants`.
+    OwnGrants {
+        after: Option<AccountId>,
+    },
 }
 
 impl Query {
@@ -122,6 +131,7 @@ impl Query {
     pub fn rules(&self) -> Rules {
         match self {
             Self::Past(past::PastQuery::FullCertificate { .. }) => Rules::V6,
+            Self::Grants { .. } | Self::OwnGrants { .. } => Rules::V6,
             _ => Rules::CURRENT,
         }
     }
@@ -222,6 +232,12 @@ pub enum Answer {
         more: bool,
         queued: Vec<LabelledOrder>,
         fired: Vec<(OrderRef, crate::stops::Trigger)>,
+    },
+    /// One page, in order of account and agent. Ask again after the last while `more`.
+    Grants {
+        height: Height,
+        grants: Vec<crate::grants::FullGrant>,
+        more: bool,
     },
 }
 

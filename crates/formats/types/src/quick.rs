@@ -17,7 +17,7 @@ pub(crate) use self::records::Records;
 use crate::action::SelfTrade;
 use crate::attempt::Attempt;
 use crate::balance::{BalanceChange, Cause};
-use crate::batch::{Plain, PlainKind, Routed, SIGNATORY_TAG};
+use crate::batch::{Plain, PlainBytes, PlainKind, Routed, SIGNATORY_TAG};
 use crate::block::{Fill, OrderRef, Party, Removal};
 use crate::login::Signatory;
 use crate::stamp::Stamp;
@@ -177,7 +177,7 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn ran_plain(
         self,
-        (plain, kind): (&Plain, PlainKind),
+        (plain, kind): (&Plain<impl PlainBytes>, PlainKind),
         account: Option<AccountId>,
         effect: Effect,
     ) -> Option<usize> {

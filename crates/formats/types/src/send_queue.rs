@@ -13,6 +13,7 @@ use crate::{Micros, NodeId};
 /// One window is on its way, and one more must be ready for its acknowledgements, or the window would never grow.
 const WINDOWS: u64 = 2;
 
+const ETHERNET_PACKET_BYTES: u64 = 1_448;
 const SHORT_DELAY_US: Micros = 8_000;
 
 /// The longest that one lost packet holds a connection up, beyond a round trip. Links ask the kernel for this.
@@ -24,10 +25,15 @@ pub struct SendQueue {
     /// Written and not acknowledged.
     pub bytes: u64,
     pub window_bytes: u64,
+    /// What a full packet holds.
+    pub packet_bytes: u64,
     /// For how long it has held bytes and had none acknowledged.
     pub stalled_us: Micros,
     /// By how much its round trip exceeds its shortest: the queues that its packets meet in the network.
     pub delay_us: Micros,
+    /// Totals, which wrap. The second falls again when a packet proves to have been only late.
+    pub sent_packets: u32,
+    pub lost_packets: u32,
     /// The total that had been acknowledged, and when that was read.
     acked: (u64, Micros),
 }
@@ -35,7 +41,16 @@ pub struct SendQueue {
 /// Until a connection has been measured, nothing is held back.
 impl Default for SendQueue {
     fn default() -> Self {
-        Self { bytes: 0, window_bytes: u32::MAX.into(), stalled_us: 0, delay_us: 0, acked: (0, 0) }
+        Self {
+            bytes: 0,
+            window_bytes: u32::MAX.into(),
+            packet_bytes: ETHERNET_PACKET_BYTES,
+            stalled_us: 0,
+            delay_us: 0,
+            sent_packets: 0,
+            lost_packets: 0,
+            acked: (0, 0),
+        }
     }
 }
 
@@ -45,6 +60,11 @@ impl SendQueue {
         let stands = self.bytes > 0 && bytes > 0 && acked_bytes == self.acked.0;
         let stalled_us = if stands { self.stalled_us + (now_us - self.acked.1) } else { 0 };
         *self = Self { bytes, window_bytes, stalled_us, acked: (acked_bytes, now_us), ..*self };
+    }
+
+    /// How many full packets it holds.
+    pub fn packets(&self) -> u64 {
+        self.bytes / self.packet_bytes
     }
 
     pub fn acked_bytes(&self) -> u64 {

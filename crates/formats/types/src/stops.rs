@@ -106,7 +106,7 @@ impl Action {
 impl Removal {
     /// Whether a sweep with this cause only cuts risk, and so leaves a position its reduce-only stops.
     pub fn spares_exits(self) -> bool {
-        matches!(self, Self::DeadMan | Self::Protection | Self::Liquidation)
+        matches!(self, Self::DeadMan | Self::Protection | Self::Liquidation | Self::Breach(_))
     }
 }
 

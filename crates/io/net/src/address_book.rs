@@ -47,23 +47,8 @@ impl AddressBook {
 
 fn successor(current: &ClusterFile, text: &Reading) -> Result<ClusterFile, Box<dyn std::error::Error>> {
     let cluster = ClusterFile::parse(text.as_ref().map_err(Clone::clone)?, &current.folder.cluster_file())?;
-    if cluster.venue_id() != current.venue_id() {
-        return Err(
-            "it is now another venue's. To change `shards`, edit the host list and run `tidewater init`"
-                .into(),
-        );
-    }
-    if cluster.revision() < current.revision() {
-        return Err("it is now an older one, which may let in machines that were shut out since".into());
-    }
-    match cluster.renumbered_since(current) {
-        Some(node) => Err(format!(
-            "it now gives {node}'s address to another number. Give each gateway and follower in it the `number` that it \
-             has had, or run `tidewater init`"
-        )
-        .into()),
-        None => Ok(cluster),
-    }
+    current.check_successor(&cluster)?;
+    Ok(cluster)
 }
 
 #[cfg(test)]

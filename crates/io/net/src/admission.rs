@@ -2,8 +2,10 @@
 //! under a name that is in use.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_config::tls::NodeTls;
 use tidewater_config::{ClusterFile, Members, Outcast};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::seal::Rules;
@@ -67,6 +69,8 @@ pub enum News {
     Expelled(String),
     /// The cluster file has changed.
     ClusterFile(Box<ClusterFile>),
+    /// The node has a new certificate, or trusts other authorities.
+    Tls(Arc<NodeTls>),
     /// The machine has shut out releases that cannot run these.
     Required(Rules),
 }

@@ -12,6 +12,8 @@ use crate::address_book::AddressBook;
 
 const FIRST_PAUSE_US: Micros = 5_000;
 const LONGEST_PAUSE_US: Micros = 200_000;
+/// Between two replicas, when the host is up and the process is not. The venue may be waiting for it, and a refusal costs little.
+const REFUSED_PAUSE_US: Micros = 20_000;
 /// A link that lasted this long was good, so the next dial need not back off.
 const STEADY_US: Micros = 1_000_000;
 
@@ -35,11 +37,13 @@ pub(crate) struct Dialler {
     /// No pause ends before this.
     next_us: Micros,
     book: AddressBook,
+    is_replica: bool,
 }
 
 impl Dialler {
-    pub(crate) fn new(cluster: &ClusterFile, wake: Wake) -> io::Result<Self> {
-        Ok(Self { wanted: BTreeMap::new(), next_us: Micros::MAX, book: AddressBook::new(cluster, wake)? })
+    pub(crate) fn new(cluster: &ClusterFile, me: NodeId, wake: Wake) -> io::Result<Self> {
+        let (book, is_replica) = (AddressBook::new(cluster, wake)?, me.replica().is_some());
+        Ok(Self { wanted: BTreeMap::new(), next_us: Micros::MAX, book, is_replica })
     }
 
     /// The cluster file, if it has changed.
@@ -87,6 +91,10 @@ impl Dialler {
                 tracing::info!(%peer, %error, "cannot reach a peer; will keep trying");
             }
             wanted.attempt += 1;
+            if self.is_replica && peer.replica().is_some() && error.kind() == io::ErrorKind::ConnectionRefused
+            {
+                wanted.pause_us = wanted.pause_us.min(REFUSED_PAUSE_US);
+            }
             self.next_us = self.next_us.min(wanted.pause(now_us));
         }
     }
@@ -122,5 +130,38 @@ impl Wanted {
         self.stage = Stage::Pausing { until_us };
         self.pause_us = (2 * self.pause_us).min(LONGEST_PAUSE_US);
         until_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_config::{Folder, HostList};
+    use tidewater_types::{GatewayId, ReplicaId};
+
+    use super::*;
+    use crate::Poller;
+
+    #[test]
+    fn only_a_replica_keeps_dialling_often_and_only_while_it_is_refused() {
+        let (dir, poller, mut ports) = (tempfile::tempdir().unwrap(), Poller::new().unwrap(), 7000..);
+        let hosts =
+            HostList::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/hosts.toml").as_ref());
+        let cluster = hosts.unwrap().plan(&Folder::new(dir.path()), |_| Ok(ports.next().unwrap())).unwrap();
+        let (replica, peer) = (NodeId::Primary(ReplicaId(1)), NodeId::Primary(ReplicaId(0)));
+        for (me, error, is_often) in [
+            (replica, io::ErrorKind::ConnectionRefused, true),
+            (replica, io::ErrorKind::InvalidData, false),
+            (NodeId::Gateway(GatewayId(0)), io::ErrorKind::ConnectionRefused, false),
+        ] {
+            let (mut dialler, mut now_us) = (Dialler::new(&cluster, me, poller.waker()).unwrap(), 0);
+            dialler.want(peer, false, 0);
+            for _ in 0..10 {
+                now_us = dialler.deadline_us();
+                dialler.wanted.get_mut(&peer).unwrap().stage = Stage::Connecting;
+                dialler.next_us = Micros::MAX;
+                dialler.dial_failed(peer, &error.into(), now_us);
+            }
+            assert_eq!(dialler.deadline_us() - now_us <= REFUSED_PAUSE_US, is_often, "{me}, {error}");
+        }
     }
 }

@@ -48,6 +48,11 @@ pub(crate) struct Path {
 }
 
 impl Path {
+    /// What the emulation adds to the kernel's.
+    pub(crate) fn added_round_trip_us(&self) -> Micros {
+        2 * self.delay_us + self.lag_us
+    }
+
     /// The time to stamp on a frame that is sent now. A real network's frames have none.
     #[inline]
     pub(crate) fn due_us(&self, now_us: Micros) -> Option<Micros> {

@@ -8,6 +8,8 @@ use crate::{TcpCounts, TlsStream};
 
 /// A queue of less than this part of a window has room whatever has been acknowledged.
 const SHORT_PART: u64 = 4;
+/// Nor may it have more packets. A worker keeps only a few more than that on a link within its region.
+const SHORT_PACKETS: u64 = 8;
 /// Such a queue is read only this often, to see whether it moves.
 const SHORT_READ_EVERY_US: Micros = 10_000;
 
@@ -29,7 +31,8 @@ impl Gauge {
     pub(crate) fn read(&mut self, stream: &TlsStream, now_us: Micros) -> SendQueue {
         let most_bytes = self.queue.bytes + self.written_bytes;
         let is_due = self.queue.measured_us() == 0
-            || most_bytes > self.queue.window_bytes / SHORT_PART
+            || most_bytes
+                > (self.queue.window_bytes / SHORT_PART).min(SHORT_PACKETS * self.queue.packet_bytes)
             || most_bytes > 0 && now_us >= self.queue.measured_us() + SHORT_READ_EVERY_US;
         if is_due && let Ok(info) = tcp_info(stream) {
             // Packets on their way may be short, so this counts what they take of the window.
@@ -38,6 +41,7 @@ impl Gauge {
             let bytes = unsent_bytes + in_packets(info.tcpi_unacked.min(info.tcpi_snd_cwnd));
             self.queue.measure(now_us, bytes, info.tcpi_bytes_acked, in_packets(info.tcpi_snd_cwnd));
             self.queue.delay_us = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into();
+            self.queue.packet_bytes = in_packets(1).max(1);
             self.written_bytes = 0;
             self.counts = TcpCounts {
                 sent_packets: info.tcpi_data_segs_out,
@@ -45,6 +49,8 @@ impl Gauge {
                 overtaking_packets: info.tcpi_rcv_ooopack,
                 queue_us: self.queue.delay_us,
             };
+            (self.queue.sent_packets, self.queue.lost_packets) =
+                (self.counts.sent_packets, self.counts.lost_packets);
         }
         let mut queue = self.queue;
         queue.bytes += self.written_bytes;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry};
-use rustls::{ClientConfig, ServerConfig};
 use slab::Slab;
+use tidewater_config::tls::NodeTls;
 use tidewater_config::{ClusterFile, Members, tls};
 use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::client::{append_frame, split_frame};
@@ -86,8 +86,7 @@ pub(crate) enum Finished {
 pub(crate) struct Handshakes {
     pub admission: Admission,
     venue: Digest,
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    pub tls: Arc<NodeTls>,
     listener: Option<TcpListener>,
     /// When to accept next, if callers may be waiting.
     accept_at_us: Option<Micros>,
@@ -99,9 +98,12 @@ pub(crate) struct Handshakes {
 }
 
 impl Handshakes {
-    pub(crate) fn new(cluster: &ClusterFile, me: NodeId, registry: &Registry) -> io::Result<Self> {
-        let client = tls::peer_client_config(&cluster.folder, me).map_err(io::Error::other)?;
-        let server = tls::peer_server_config(&cluster.folder, me).map_err(io::Error::other)?;
+    pub(crate) fn new(
+        cluster: &ClusterFile,
+        me: NodeId,
+        tls: Arc<NodeTls>,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         let mut listener = cluster
             .peer_address(me)
             .map(|address| socket::listen(cluster.listen_address(address, true)?))
@@ -111,17 +113,7 @@ impl Handshakes {
         }
         let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.venue_id());
         let (callers, greetings, last_refusal) = Default::default();
-        Ok(Self {
-            admission,
-            venue,
-            client,
-            server,
-            listener,
-            accept_at_us: None,
-            callers,
-            greetings,
-            last_refusal,
-        })
+        Ok(Self { admission, venue, tls, listener, accept_at_us: None, callers, greetings, last_refusal })
     }
 
     pub(crate) fn listening_address(&self) -> Option<SocketAddr> {
@@ -162,7 +154,7 @@ impl Handshakes {
             let socket = TcpStream::connect(address)?;
             socket::detect_silence(&socket)?;
             socket::tolerate_loss(&socket);
-            let stream = TlsStream::connect(socket, self.client.clone(), tls::node_name(peer))?;
+            let stream = TlsStream::connect(socket, self.tls.client.clone(), tls::node_name(peer))?;
             self.begin(
                 stream,
                 None,
@@ -241,7 +233,7 @@ impl Handshakes {
             }
             socket::detect_silence(&socket)?;
             socket::tolerate_loss(&socket);
-            let stream = TlsStream::accept(socket, self.server.clone())?;
+            let stream = TlsStream::accept(socket, self.tls.server.clone())?;
             self.begin(stream, Some(socket::network(address.ip())), None, registry, now_us)?;
         }
         Ok(())
@@ -272,15 +264,16 @@ impl Handshakes {
         Ok(())
     }
 
-    /// Takes out the connection in `slot` and its twin, if both have been greeted.
+    /// Takes out the connection in `slot` and its sibling, if both have been greeted.
     fn pair(&mut self, slot: usize) -> Option<Finished> {
         let (peer, hello) = self.greetings[slot].greeted?;
-        let is_twin = |(other, its): (Credentials, Hello)| {
+        let is_sibling = |(other, its): (Credentials, Hello)| {
             other.node == peer.node && its.link == hello.link && its.bulk != hello.bulk
         };
-        let (twin, _) = self.greetings.iter().find(|(_, greeting)| greeting.greeted.is_some_and(is_twin))?;
+        let (sibling, _) =
+            self.greetings.iter().find(|(_, greeting)| greeting.greeted.is_some_and(is_sibling))?;
         let dialled = self.greetings[slot].dialled.is_some();
-        let slots = if hello.bulk { [twin, slot] } else { [slot, twin] };
+        let slots = if hello.bulk { [sibling, slot] } else { [slot, sibling] };
         Some(Finished::Pair { peer, dialled, streams: Box::new(slots.map(|slot| self.take(slot).stream)) })
     }
 

@@ -27,6 +27,7 @@ mod net;
 mod poller;
 mod priority;
 mod redundancy;
+mod renewal;
 mod sibling;
 mod socket;
 mod stream;

@@ -1,5 +1,7 @@
 //! One peer's two connections, once both are up.
 
+mod figures;
+
 use std::io;
 
 use borsh::BorshDeserialize;
@@ -16,6 +18,7 @@ use crate::delay_line::DelayLine;
 use crate::emulation::Path;
 use crate::gauge::Gauge;
 use crate::socket::{self, SILENCE_LIMIT};
+use crate::stream::CHUNK_BYTES;
 use crate::{Event, LONG_ROUND_TRIP_US, Readiness, TlsStream, Versions};
 
 pub(crate) const URGENT: usize = 0;
@@ -28,6 +31,9 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A busy worker's turns take 4 ms. With one read in each, a gateway's link to it would carry under a million messages
 /// a second.
 const READS_PER_TURN: usize = 4;
+/// A turn writes what it has queued, up to so many chunks, and one chunk at least. A busy worker has about a megabyte for its
+/// executor in each.
+const MOST_WRITES_PER_TURN: usize = 16;
 /// Half of BBR's own period. A connection that is busy then is tried again.
 const RESTART_BBR_US: Micros = 5_000_000;
 const RESTART_BBR_AGAIN_US: Micros = 20_000;
@@ -40,6 +46,8 @@ struct Channel {
     flush_us: Micros,
     /// Of the messages that have been queued since there was no backlog.
     largest_bytes: usize,
+    /// Since the last flush.
+    queued_bytes: usize,
     gauge: Gauge,
     restart_bbr_us: Micros,
 }
@@ -75,6 +83,7 @@ impl Link {
             delay_line: credentials.emulates.then(DelayLine::default),
             flush_us: 0,
             largest_bytes: 0,
+            queued_bytes: 0,
             gauge: Gauge::default(),
             restart_bbr_us: if tolerates_loss { now_us + RESTART_BBR_US } else { Micros::MAX },
         });
@@ -136,6 +145,10 @@ impl Link {
         }
     }
 
+    pub(crate) fn streams(&self) -> [&TlsStream; 2] {
+        self.channels.each_ref().map(|channel| &channel.stream)
+    }
+
     /// The process at the other end, unless it is known to have hung up.
     pub(crate) fn incumbent(&self) -> Option<Incumbent> {
         self.end.is_none().then_some(self.holder)
@@ -164,7 +177,8 @@ impl Link {
         now_us: Micros,
         wait_us: Micros,
     ) -> io::Result<usize> {
-        let Channel { stream, flush_us, largest_bytes, gauge, .. } = &mut self.channels[channel];
+        let Channel { stream, flush_us, largest_bytes, queued_bytes, gauge, .. } =
+            &mut self.channels[channel];
         let (backlog_bytes, outbound) = (stream.backlog_bytes(), stream.outbound());
         outbound.extend_from_slice(&[0; 4]);
         let frame_at = outbound.len();
@@ -177,6 +191,7 @@ impl Link {
         }
         outbound[frame_at - 4..frame_at].copy_from_slice(&(length as u32).to_le_bytes());
         *largest_bytes = length.max(if backlog_bytes > 0 { *largest_bytes } else { 0 });
+        *queued_bytes += length;
         gauge.note_written(length);
         let others_us = if backlog_bytes > 0 { *flush_us } else { Micros::MAX };
         *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
@@ -189,11 +204,12 @@ impl Link {
             return;
         }
         let count = self.count_copies(channel, copier, now_us);
-        let stream = &mut self.channels[channel].stream;
-        let flushed = match &mut self.copies {
+        let Channel { stream, queued_bytes, .. } = &mut self.channels[channel];
+        let writes = (1 + std::mem::take(queued_bytes) / CHUNK_BYTES).min(MOST_WRITES_PER_TURN);
+        let flushed = (0..writes).try_for_each(|_| match &mut self.copies {
             Some(copies) => copies.flush(channel, stream, count, &mut copier.sockets),
             None => stream.flush_chunk(),
-        };
+        });
         if let Err(error) = flushed {
             self.break_off(error, now_us);
         }

@@ -1,5 +1,6 @@
 //! The event loop: carries out a machine's commands, and collects what its peers send.
 
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -7,6 +8,7 @@ use foldhash::HashMap;
 use mio::Registry;
 use slab::Slab;
 use tidewater_config::ClusterFile;
+use tidewater_config::tls::NodeTls;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Command, Outbox};
 use tidewater_types::peer::Message;
@@ -19,6 +21,7 @@ use crate::emulation::{Distant, Emulation};
 use crate::handshake::{Finished, Handshakes};
 use crate::link::{BULK, Link, URGENT};
 use crate::poller::{BOTH_WAYS, Owner, Poller};
+use crate::renewal::{Renewal, UNTRUSTED};
 use crate::sibling::{End, Sibling};
 use crate::{Faults, News, Readiness, TlsStream, Wake, mono_us};
 
@@ -44,6 +47,7 @@ pub struct Net {
     poller: Poller,
     dialler: Dialler,
     handshakes: Handshakes,
+    renewal: Renewal,
     pub(crate) links: Slab<Link>,
     slots: HashMap<NodeId, usize>,
     pub(crate) copier: Copier,
@@ -56,8 +60,10 @@ pub struct Net {
     sent_bytes: u64,
     woke_us: Micros,
     pace_us: Micros,
-    /// The least time from one wake-up to the next, unless a deadline comes first.
-    rest_us: Micros,
+    /// While the machine has cores to spare.
+    pub quick_pace_us: Option<Micros>,
+    /// It lets a part of the pace pass from one wake-up to the next, unless a deadline comes first.
+    rests: bool,
     /// The last two wake-ups were within a pace. Otherwise a rest would only add one.
     is_busy: bool,
 }
@@ -66,13 +72,16 @@ impl Net {
     /// Reads the node's certificate and starts to listen.
     pub fn open(cluster: &ClusterFile, me: NodeId) -> io::Result<Self> {
         let poller = Poller::new()?;
-        let (handshakes, mut copier) = (Handshakes::new(cluster, me, poller.registry())?, Copier::default());
+        let renewal = Renewal::new(cluster, me, poller.waker())?;
+        let (handshakes, mut copier) =
+            (Handshakes::new(cluster, me, renewal.tls.clone(), poller.registry())?, Copier::default());
         if let Some(address) = handshakes.listening_address() {
             copier.sockets.listen(address, poller.registry());
         }
         Ok(Self {
-            dialler: Dialler::new(cluster, poller.waker())?,
+            dialler: Dialler::new(cluster, me, poller.waker())?,
             handshakes,
+            renewal,
             copier,
             poller,
             links: Slab::new(),
@@ -85,15 +94,11 @@ impl Net {
             encoded: Vec::new(),
             sent_bytes: 0,
             woke_us: mono_us(),
-            pace_us: cluster.pace_us,
+            pace_us: cluster.layout().pace_us,
+            quick_pace_us: None,
             is_busy: false,
-            rest_us: match me {
-                // Most of what these get must wait for the next batch anyway.
-                NodeId::Gateway(_) | NodeId::Worker(..) | NodeId::Follower(_) => {
-                    cluster.pace_us / TURNS_PER_PACE
-                }
-                NodeId::Primary(_) | NodeId::Executor(_) | NodeId::Relay(_) => 0,
-            },
+            // Most of what these get must wait for the next batch anyway.
+            rests: matches!(me, NodeId::Gateway(_) | NodeId::Worker(..) | NodeId::Follower(_)),
         })
     }
 
@@ -183,6 +188,28 @@ impl Net {
         }
     }
 
+    /// What new links are made with.
+    pub fn tls(&self) -> &Arc<NodeTls> {
+        &self.renewal.tls
+    }
+
+    /// Links that have yet to be held against new authorities.
+    pub fn links_to_review(&self) -> usize {
+        self.renewal.reviews_left()
+    }
+
+    fn follow_certificates(&mut self, now_us: Micros) {
+        if self.renewal.renew(now_us, self.slots.keys().copied()) {
+            self.handshakes.tls = self.renewal.tls.clone();
+            self.handshakes.admission.news.push(News::Tls(self.renewal.tls.clone()));
+        }
+        while let Some(peer) = self.renewal.take_review(now_us) {
+            if self.slots.get(&peer).is_some_and(|&slot| !self.renewal.trusts(self.links[slot].streams())) {
+                self.close(peer, &io::Error::other(UNTRUSTED), now_us);
+            }
+        }
+    }
+
     /// The followers and relays that this node feeds dial again at once, and are told the members in its greeting.
     fn pass_members_on(&mut self, now_us: Micros) {
         self.review_links(now_us);
@@ -214,7 +241,7 @@ impl Net {
         }
     }
 
-    /// Empties `out`, and makes one write to each connection that has something to send. Then shows in `out` what the
+    /// Empties `out`, and writes that to the connections, with a little of any backlog. Then shows in `out` what the
     /// links to replicas still hold.
     pub fn execute(&mut self, out: &mut Outbox) {
         let now_us = mono_us();
@@ -264,7 +291,9 @@ impl Net {
         // Resting outside the poller also spares each sender the cost of waking this thread.
         if own_us > 0 && self.is_busy {
             let now_us = mono_us();
-            let turn_us = (TURN_PER_WORK * (now_us - self.woke_us)).clamp(self.rest_us, 2 * self.rest_us);
+            let pace_us = self.quick_pace_us.unwrap_or(self.pace_us);
+            let rest_us = if self.rests { pace_us / TURNS_PER_PACE } else { 0 };
+            let turn_us = (TURN_PER_WORK * (now_us - self.woke_us)).clamp(rest_us, 2 * rest_us);
             let rest_us = deadline_us.min(self.woke_us + turn_us).saturating_sub(now_us);
             thread::sleep(Duration::from_micros(rest_us));
         }
@@ -293,6 +322,7 @@ impl Net {
             self.handshakes.admission.set_cluster_file(cluster);
             self.review_links(now_us);
         }
+        self.follow_certificates(now_us);
         self.connect(now_us);
         if std::mem::take(&mut self.handshakes.admission.has_new_members) {
             self.pass_members_on(now_us);
@@ -323,6 +353,7 @@ impl Net {
         }
         let own_us =
             self.dialler.deadline_us().min(self.handshakes.deadline_us()).min(self.distant.deadline_us());
+        let own_us = own_us.min(self.renewal.deadline_us());
         self.links.iter().map(|(_, link)| link.deadline_us()).fold(own_us, Micros::min)
     }
 
@@ -382,8 +413,11 @@ impl Net {
         now_us: Micros,
     ) -> io::Result<()> {
         let peer = credentials.node;
-        // The epoch or the cluster file may have changed since the first of the two greetings.
+        // The epoch, the cluster file or the authorities may have changed since the first of the two greetings.
         self.handshakes.admission.review(&credentials).map_err(io::Error::other)?;
+        if !self.renewal.trusts(streams.each_ref()) {
+            return Err(io::Error::other(UNTRUSTED));
+        }
         let path = self.emulation.path(peer);
         if path.cut {
             return Err(io::ErrorKind::HostUnreachable.into());

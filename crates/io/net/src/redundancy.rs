@@ -43,6 +43,8 @@ const FULL_PORT_LOSS: f64 = 0.025;
 const QUEUE_US: Micros = 8_000;
 /// By then the losses that the queue caused have come to light.
 const AFTER_QUEUE_US: Micros = 200_000;
+/// A queue that fills at once drops packets before smoothed round trips show it. So a loss counts only if none has shown so soon after.
+const BEFORE_QUEUE_US: Micros = 60_000;
 
 /// What TCP knows of one connection.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,6 +67,15 @@ struct Link {
     /// 1 when a packet was lost on its way here. It fades like the counts.
     lost_inward: f64,
     queued_until_us: Micros,
+    doubtful: Option<Doubtful>,
+}
+
+/// Losses that a queue may yet explain.
+#[derive(Clone, Copy)]
+struct Doubtful {
+    since_us: Micros,
+    lost: i32,
+    is_inward: bool,
 }
 
 impl Link {
@@ -131,12 +142,11 @@ impl<Peer: Ord> Redundancy<Peer> {
         let has_queue = now_us < link.queued_until_us;
         for (last, reading) in std::mem::replace(&mut link.last, readings).into_iter().zip(readings) {
             link.sent += f64::from(reading.sent_packets.wrapping_sub(last.sent_packets));
-            if now_us >= self.queued_until_us {
-                let lost = reading.lost_packets.wrapping_sub(last.lost_packets).cast_signed();
-                link.lost = (link.lost + f64::from(lost)).max(0.0);
-                if reading.overtaking_packets != last.overtaking_packets {
-                    link.lost_inward = 1.0;
-                }
+            let lost = reading.lost_packets.wrapping_sub(last.lost_packets).cast_signed();
+            let is_inward = reading.overtaking_packets != last.overtaking_packets;
+            if lost != 0 || is_inward {
+                let it = link.doubtful.get_or_insert(Doubtful { since_us: now_us, lost: 0, is_inward });
+                (it.lost, it.is_inward) = (it.lost.saturating_add(lost), it.is_inward || is_inward);
             }
         }
         let is_behind = queue.bytes > queue.window_bytes + OPENING_BYTES;
@@ -157,6 +167,11 @@ impl<Peer: Ord> Redundancy<Peer> {
         for link in self.links.values_mut() {
             [link.sent, link.lost, link.lost_inward] =
                 [link.sent, link.lost, link.lost_inward].map(|it| kept * it);
+            link.doubtful.take_if(|it| it.since_us < self.queued_until_us);
+            if let Some(it) = link.doubtful.take_if(|it| now_us >= it.since_us + BEFORE_QUEUE_US) {
+                link.lost = (link.lost + f64::from(it.lost)).max(0.0);
+                link.lost_inward = if it.is_inward { 1.0 } else { link.lost_inward };
+            }
         }
         let losses = self.links.values().filter(|link| link.sent > FEW_PACKETS).map(Link::loss);
         let is_port_full = losses.reduce(f64::min).is_some_and(|least| least > FULL_PORT_LOSS);

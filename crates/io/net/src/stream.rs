@@ -14,7 +14,7 @@ use tidewater_types::cache;
 use crate::Readiness;
 
 /// The most that one system call moves, so that no connection holds up the loop for long.
-const CHUNK_BYTES: usize = 256 * 1024;
+pub(crate) const CHUNK_BYTES: usize = 256 * 1024;
 
 thread_local! {
     /// rustls would read 4 KiB at a time. One large buffer serves all of a thread's streams.
@@ -86,6 +86,7 @@ impl TlsStream {
     pub fn prefetch(&self) {
         cache::prefetch_all(&*self.tls);
         cache::prefetch(self.inbound.bytes.as_ptr());
+        cache::prefetch(self.outbound.bytes.as_ptr());
     }
 
     /// Whether [`Self::receive`] has more to do. No further event comes for it.
@@ -192,7 +193,7 @@ impl TlsStream {
             while left > 0 {
                 let plaintext = reader.fill_buf()?;
                 let length = plaintext.len();
-                self.inbound.bytes.extend_from_slice(plaintext);
+                self.inbound.back().extend_from_slice(plaintext);
                 reader.consume(length);
                 left -= length;
             }
@@ -214,7 +215,7 @@ impl TlsStream {
 
     /// Append plaintext here, and then flush. The caller bounds [`Self::backlog_bytes`].
     pub fn outbound(&mut self) -> &mut Vec<u8> {
-        &mut self.outbound.bytes
+        self.outbound.back()
     }
 
     /// Plaintext that waits for room in the socket.
@@ -330,15 +331,24 @@ impl Queue {
         &self.bytes[self.consumed..]
     }
 
+    /// For adding to. Bytes move to the front only here, since most are consumed before any more come.
+    #[inline]
+    fn back(&mut self) -> &mut Vec<u8> {
+        // Moving no more than was consumed keeps the cost for each byte constant.
+        if self.consumed > self.pending().len() {
+            self.bytes.drain(..std::mem::take(&mut self.consumed));
+        }
+        &mut self.bytes
+    }
+
     fn consume(&mut self, length: usize) {
         self.consumed += length;
-        // Moving no more than was consumed keeps the cost for each byte constant.
-        if self.consumed >= self.pending().len() {
-            self.bytes.drain(..self.consumed);
+        if self.pending().is_empty() {
+            self.bytes.clear();
             self.consumed = 0;
-        }
-        if self.bytes.is_empty() && self.bytes.capacity() > 4 * CHUNK_BYTES {
-            self.bytes = Vec::new();
+            if self.bytes.capacity() > 4 * CHUNK_BYTES {
+                self.bytes = Vec::new();
+            }
         }
     }
 }

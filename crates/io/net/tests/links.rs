@@ -54,6 +54,15 @@ fn each_connection_keeps_its_order_for_every_size_and_every_peer() {
 }
 
 #[test]
+fn all_that_a_turn_has_queued_leaves_in_that_turn() {
+    let venue = Venue::new(false);
+    let (mut a, mut b) = linked(&venue);
+    let message = urgent(1, 600_000);
+    a.command(Send(B, message.clone()));
+    assert!(next_events(1, &mut [&mut b]) == [Event::Message(A, message)]);
+}
+
+#[test]
 fn a_connection_shows_its_queue_and_whether_that_moves() {
     let venue = Venue::new(false);
     let (mut a, mut b) = linked(&venue);

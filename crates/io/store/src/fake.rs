@@ -48,9 +48,12 @@ struct Folder {
     shelved: BTreeSet<String>,
     /// How often all files have been listed.
     listings: usize,
+    /// How many files have been reserved. They are written like any zeros.
+    reserved_files: usize,
     queues: Vec<Queue>,
     failed: bool,
     holds_tasks: bool,
+    held_names: Option<&'static str>,
     unreadable: Option<String>,
     errors: Option<(Errors, Xoshiro256PlusPlus)>,
     has_erred: bool,
@@ -202,6 +205,11 @@ impl FakeDisk {
         self.folder().holds_tasks = is_held;
     }
 
+    /// Meanwhile no request ends for a file whose name begins so, and its queue waits.
+    pub fn hold_files(&self, names: Option<&'static str>) {
+        self.folder().held_names = names;
+    }
+
     /// Fails every read of this file, as a bad sector does.
     pub fn set_unreadable(&self, name: Option<String>) {
         self.folder().unreadable = name;
@@ -225,6 +233,10 @@ impl FakeDisk {
         self.folder().taken_bytes = TOTAL_BYTES.saturating_sub(free_bytes);
     }
 
+    pub fn reserved_files(&self) -> usize {
+        self.folder().reserved_files
+    }
+
     /// How often all of its files have been listed, those on shelves too.
     pub fn listings(&self) -> usize {
         self.folder().listings
@@ -242,7 +254,10 @@ impl FakeDisk {
 impl Folder {
     fn may_go_on(&self, queue: usize) -> bool {
         let next = self.queues[queue].waiting.front();
-        next.is_some_and(|(_, request)| !(self.holds_tasks && matches!(request, Request::Run(_))))
+        next.is_some_and(|(name, request)| match request {
+            Request::Run(_) => !self.holds_tasks,
+            _ => self.held_names.is_none_or(|start| !name.starts_with(start)),
+        })
     }
 
     fn check_read(&mut self, name: &str) -> io::Result<()> {
@@ -306,6 +321,11 @@ impl Disk for Handle {
         self.put(name, Box::new(move |file| file.write_all(&vec![0; length as usize])))
     }
 
+    fn reserve(&mut self, name: &str, length: u64) -> Ticket {
+        self.disk.folder().reserved_files += 1;
+        self.prepare(name, length)
+    }
+
     fn put(&mut self, name: &str, producer: Producer) -> Ticket {
         self.request(name, Request::Put(producer))
     }
@@ -344,7 +364,7 @@ impl Disk for Handle {
 
     fn space(&self) -> io::Result<Space> {
         let taken_bytes = self.disk.folder().taken_bytes;
-        Ok(Space { free_bytes: TOTAL_BYTES - taken_bytes, total_bytes: TOTAL_BYTES })
+        Ok(Space::new([TOTAL_BYTES - taken_bytes, TOTAL_BYTES], [0, 0]))
     }
 
     fn segment_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! A folder on a real file system, written by a thread of its own.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, BufWriter, Read, Seek, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,30 +10,26 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
+use nix::fcntl::PosixFadviseAdvice::{POSIX_FADV_DONTNEED, POSIX_FADV_RANDOM};
 use nix::fcntl::posix_fadvise;
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use tidewater_archive::Piece;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
+use crate::SyncTimes;
+use crate::congestion::CONGESTION;
 use crate::folder::{Folder, PARTIAL_SUFFIX, shelved, unless_gone};
+use crate::whole_file::{Route, WholeFile};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
-/// Large files are synced piece by piece, so that no log's sync queues behind much of them.
-const PIECE_BYTES: usize = 128 << 10;
 /// A queue with this many more requests waiting has fallen behind, and writes without resting.
 const BEHIND_REQUESTS: u64 = 4;
-/// It also syncs less often. At 8 ms a sync, small pieces would carry only 16 MB/s.
-const BEHIND_PIECE_BYTES: usize = 1 << 20;
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const HOLD_LOOK: Duration = Duration::from_millis(10);
-const LONGEST_REST: Duration = Duration::from_millis(2);
-/// They are freed piece by piece too: discarding one at once holds up every sync on the device.
+/// Large files are freed piece by piece: discarding one at once holds up every sync on the device.
 const FREE_BYTES: u64 = 4 << 20;
-/// The page cache keeps a write as one unit, and every later sync of a part of it visits all of it.
-const WRITE_BYTES: usize = 32 << 10;
-const BACKGROUND_NICENESS: i32 = 10;
+const READ_BYTES: usize = 128 << 10;
 
 static ADDED_DELAY_US: AtomicU64 = AtomicU64::new(0);
 
@@ -49,7 +45,7 @@ type Job = (String, Request);
 
 enum Request {
     Write { offset: u64, bytes: Vec<u8> },
-    Prepare { length: u64 },
+    Prepare { length: u64, writes_zeros: bool },
     Put(Producer),
     Remove,
     Rename(String),
@@ -63,6 +59,16 @@ struct Progress {
     failure: OnceLock<(io::ErrorKind, String)>,
     /// When the hold began, if there is one.
     held: Mutex<Option<Instant>>,
+    syncs: Arc<SyncTimes>,
+}
+
+impl Progress {
+    fn wait_while_held(&self) {
+        let held = || *self.held.lock().expect("no holder has panicked");
+        while held().is_some_and(|since| since.elapsed() < LONGEST_HOLD) {
+            thread::sleep(HOLD_LOOK);
+        }
+    }
 }
 
 pub struct RealDisk {
@@ -72,6 +78,7 @@ pub struct RealDisk {
     queue: Option<(Sender<Job>, JoinHandle<()>)>,
     is_held: bool,
     segment_bytes: u64,
+    give_way: Arc<dyn Fn() + Send + Sync>,
     progress: Arc<Progress>,
 }
 
@@ -113,6 +120,17 @@ impl RealDisk {
         self
     }
 
+    /// The thread of each of its [background queues](Disk::background_queue) calls this first.
+    pub fn giving_way_by(mut self, give_way: Arc<dyn Fn() + Send + Sync>) -> Self {
+        self.give_way = give_way;
+        self
+    }
+
+    /// Of the writes in place on this queue, which are a log's.
+    pub fn sync_times(&self) -> Arc<SyncTimes> {
+        self.progress.syncs.clone()
+    }
+
     fn start(folder: PathBuf, wake: Wake) -> Self {
         // This receiver sleeps at once. Crossbeam's spins and yields first, for a sixth of what a sync costs.
         let (sender, requests) = channel();
@@ -129,6 +147,7 @@ impl RealDisk {
             queue: Some((sender, thread)),
             is_held: false,
             segment_bytes: SEGMENT_BYTES,
+            give_way: Arc::new(|| {}),
             progress,
         }
     }
@@ -158,7 +177,11 @@ impl Disk for RealDisk {
     }
 
     fn prepare(&mut self, name: &str, length: u64) -> Ticket {
-        self.request(name, Request::Prepare { length })
+        self.request(name, Request::Prepare { length, writes_zeros: true })
+    }
+
+    fn reserve(&mut self, name: &str, length: u64) -> Ticket {
+        self.request(name, Request::Prepare { length, writes_zeros: false })
     }
 
     fn put(&mut self, name: &str, producer: Producer) -> Ticket {
@@ -202,10 +225,8 @@ impl Disk for RealDisk {
 
     fn space(&self) -> io::Result<Space> {
         let sizes = rustix::fs::statvfs(&self.folder)?;
-        Ok(Space {
-            free_bytes: sizes.f_bavail * sizes.f_frsize,
-            total_bytes: sizes.f_blocks * sizes.f_frsize,
-        })
+        let bytes = [sizes.f_bavail, sizes.f_blocks].map(|blocks| blocks * sizes.f_frsize);
+        Ok(Space::new(bytes, [sizes.f_favail, sizes.f_files]))
     }
 
     fn segment_bytes(&self) -> u64 {
@@ -213,13 +234,12 @@ impl Disk for RealDisk {
     }
 
     fn second_queue(&self) -> Box<dyn Disk> {
-        Box::new(Self::start(self.folder.clone(), self.wake.clone()))
+        Box::new(Self::start(self.folder.clone(), self.wake.clone()).giving_way_by(self.give_way.clone()))
     }
 
     fn background_queue(&self) -> Box<dyn Disk> {
-        let mut queue = self.second_queue();
-        // On Linux this lowers one thread, and those that it starts. It fails only if that is lower already.
-        queue.run(Box::new(|| _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS)));
+        let (mut queue, give_way) = (self.second_queue(), self.give_way.clone());
+        queue.run(Box::new(move || give_way()));
         queue
     }
 }
@@ -239,6 +259,7 @@ impl Writer {
     fn run(mut self, requests: &Receiver<Job>, progress: &Progress, wake: &dyn Fn()) {
         for (ticket, (name, request)) in (1..).zip(requests) {
             let path = self.folder.join(name);
+            let began = matches!(request, Request::Write { .. }).then(Instant::now);
             if matches!(request, Request::Write { .. } | Request::Prepare { .. } | Request::Put(_)) {
                 thread::sleep(Duration::from_micros(ADDED_DELAY_US.load(Ordering::Relaxed)));
             }
@@ -249,8 +270,10 @@ impl Writer {
                 let _ = progress.failure.set((error.kind(), format!("{}: {error}", path.display())));
                 return wake();
             }
+            let took = began.map(|it| it.elapsed());
             progress.completed.fetch_add(1, Ordering::Release);
             wake();
+            took.into_iter().for_each(|took| progress.syncs.add(took));
         }
     }
 
@@ -269,10 +292,12 @@ impl Writer {
                     Some(open) => open,
                     None => (path.to_owned(), OpenOptions::new().write(true).open(path)?),
                 };
+                let began = Instant::now();
                 file.write_all_at(&bytes, offset)?;
                 // After a failed sync Linux keeps the pages and calls them clean. A restart would read
                 // them back, and vouch for records that are not on the disk.
                 file.sync_data().inspect_err(|_| _ = posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED))?;
+                CONGESTION.note_sync(began, Instant::now());
                 // An open file takes writes and syncs after it has been deleted, and no restart would find them.
                 if statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK)?.stx_nlink == 0 {
                     return Err(io::Error::new(io::ErrorKind::NotFound, "it has been deleted"));
@@ -280,19 +305,26 @@ impl Writer {
                 self.open = Some((path, file));
                 Ok(())
             }
-            Request::Prepare { length } => {
+            Request::Prepare { length, writes_zeros: false }
+                if let Some(file) = reserved(&partial(path), length) =>
+            {
+                file.sync_all()?;
+                self.publish(path)
+            }
+            Request::Prepare { length, .. } => {
                 let zeros =
                     move |file: &mut dyn Write| io::copy(&mut io::repeat(0).take(length), file).map(drop);
-                match self.put(path, Box::new(zeros), rests, progress) {
+                // A log's writes then find their pages ready.
+                match self.put(path, Box::new(zeros), Route::Cached, rests, progress) {
                     // Another process may have taken the room since the caller looked. No data is lost with the zeros.
                     Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                         _ = fs::remove_file(partial(path));
-                        self.put(path, Box::new(|_| Ok(())), rests, progress)
+                        self.put(path, Box::new(|_| Ok(())), Route::Cached, rests, progress)
                     }
                     result => result,
                 }
             }
-            Request::Put(producer) => self.put(path, producer, rests, progress),
+            Request::Put(producer) => self.put(path, producer, Route::Direct, rests, progress),
             Request::Run(task) => {
                 task();
                 Ok(())
@@ -315,15 +347,24 @@ impl Writer {
         }
     }
 
-    fn put(&self, path: &Path, producer: Producer, rests: bool, progress: &Progress) -> io::Result<()> {
-        let partial = partial(path);
-        let mut file = BufWriter::with_capacity(
-            WRITE_BYTES,
-            SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0, rests, progress },
-        );
+    fn put(
+        &self,
+        path: &Path,
+        producer: Producer,
+        route: Route,
+        rests: bool,
+        progress: &Progress,
+    ) -> io::Result<()> {
+        let pause = || _ = rests.then(|| progress.wait_while_held());
+        let mut file = WholeFile::create(&partial(path), route, rests, &pause)?;
         producer(&mut file)?;
-        file.into_inner()?.file.sync_all()?;
-        fs::rename(partial, path)?;
+        file.finish()?;
+        self.publish(path)
+    }
+
+    /// Gives a file that is whole and synced its name.
+    fn publish(&self, path: &Path) -> io::Result<()> {
+        fs::rename(partial(path), path)?;
         File::open(&self.folder)?.sync_all()
     }
 
@@ -359,41 +400,19 @@ impl Writer {
     }
 }
 
+/// A new file with this much room, unless the file system cannot set that aside.
+fn reserved(path: &Path, length: u64) -> Option<File> {
+    let mut file = OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path).ok()?;
+    fallocate(&file, FallocateFlags::empty(), 0, length).ok()?;
+    // Reading it takes no request to the device, and a log's writes then find their pages ready. Those must be small,
+    // since a sync writes all of each that it has changed.
+    _ = posix_fadvise(&file, 0, 0, POSIX_FADV_RANDOM);
+    io::copy(&mut BufReader::with_capacity(READ_BYTES, &mut file), &mut io::sink()).ok()?;
+    Some(file)
+}
+
 fn partial(path: &Path) -> PathBuf {
     let mut partial = path.as_os_str().to_owned();
     partial.push(PARTIAL_SUFFIX);
     partial.into()
-}
-
-struct SyncedPieces<'a> {
-    progress: &'a Progress,
-    file: File,
-    unsynced_bytes: usize,
-    rests: bool,
-}
-
-impl Write for SyncedPieces<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.file.write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
-        self.unsynced_bytes += written;
-        if self.unsynced_bytes >= if self.rests { PIECE_BYTES } else { BEHIND_PIECE_BYTES } {
-            self.unsynced_bytes = 0;
-            let started = Instant::now();
-            self.file.sync_data()?;
-            // Many processes may be doing this on one disk. The busier it is, the longer each rests.
-            // Only a snapshot is larger than this, and the engine runs slower until that is written.
-            if self.rests && self.file.stream_position()? <= 2 * SEGMENT_BYTES {
-                thread::sleep((2 * started.elapsed()).min(LONGEST_REST));
-            }
-        }
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        let held = || *self.progress.held.lock().expect("no holder has panicked");
-        while self.rests && held().is_some_and(|since| since.elapsed() < LONGEST_HOLD) {
-            thread::sleep(HOLD_LOOK);
-        }
-        Ok(())
-    }
 }

@@ -1,5 +1,6 @@
 //! The real disk's whole-file requests.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use tidewater_archive::{Kind, Piece};
@@ -80,16 +81,32 @@ fn a_large_file_stays_whole_for_a_reader_that_opened_it_before_its_removal() {
 }
 
 #[test]
+fn a_reserved_file_is_zeros_but_for_what_is_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = RealDisk::open(folder.path(), Arc::new(|| {})).unwrap();
+    std::fs::write(folder.path().join("log.partial"), vec![9; 2 << 20]).unwrap();
+    disk.reserve("log", 1 << 20);
+    disk.write("log", 8_192, vec![1; 4_096]);
+    drop(disk);
+    let mut expected = vec![0; 1 << 20];
+    expected[8_192..12_288].fill(1);
+    assert!(std::fs::read(folder.path().join("log")).unwrap() == expected);
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
 fn a_file_whose_zeros_do_not_fit_can_still_be_written() {
-    let (folder, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
-    let mut disk = RealDisk::open(folder.path(), Arc::new(move || _ = woken.send(()))).unwrap();
-    std::os::unix::fs::symlink("/dev/full", folder.path().join("log.partial")).unwrap();
-    disk.prepare("log", 1 << 20);
-    let ticket = disk.write("log", 0, b"record".to_vec());
-    while disk.completed().unwrap() < ticket {
-        wakes.recv().unwrap();
+    for make in [RealDisk::prepare, RealDisk::reserve] {
+        let (folder, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let mut disk = RealDisk::open(folder.path(), Arc::new(move || _ = woken.send(()))).unwrap();
+        std::os::unix::fs::symlink("/dev/full", folder.path().join("log.partial")).unwrap();
+        make(&mut disk, "log", 1 << 20);
+        let ticket = disk.write("log", 0, b"record".to_vec());
+        while disk.completed().unwrap() < ticket {
+            wakes.recv().unwrap();
+        }
+        assert_eq!(disk.list().unwrap(), [("log".into(), 6)]);
     }
-    assert_eq!(disk.list().unwrap(), [("log".into(), 6)]);
 }
 
 #[test]
@@ -122,4 +139,35 @@ fn shelved_pieces_are_listed_read_replaced_and_removed_under_their_names() {
     [9, 10, 799].into_iter().for_each(|at| _ = disk.rename(&name(at), &format!("undone-{at}")));
     drop(disk);
     assert_eq!(folder.list().unwrap()[796..], [("undone-10".into(), 2), ("undone-799".into(), 3)]);
+}
+
+#[test]
+fn a_whole_file_reads_back_whatever_its_length_and_however_it_was_handed_over() {
+    let content = Vec::from_iter((0..3u32 << 20).map(|place| (place % 251) as u8));
+    let lengths = [0, 1, 4_096, (256 << 10) - 1, 256 << 10, (256 << 10) + 1, 1 << 20, (3 << 20) - 5];
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = RealDisk::open(folder.path(), Arc::new(|| {})).unwrap();
+    for (length, step) in lengths.into_iter().flat_map(|length| [(length, 1_000), (length, usize::MAX)]) {
+        let file = content[..length].to_vec();
+        let write = move |out: &mut dyn Write| file.chunks(step).try_for_each(|part| out.write_all(part));
+        disk.put(&format!("{length}-{step}"), Box::new(write));
+    }
+    drop(disk);
+    let files = Folder(folder.path().into()).list().unwrap();
+    assert_eq!(files.len(), 2 * lengths.len());
+    for (name, _) in files {
+        let length: usize = name.split_once('-').unwrap().0.parse().unwrap();
+        assert!(std::fs::read(folder.path().join(&name)).unwrap() == content[..length], "{name}");
+    }
+}
+
+#[test]
+fn a_large_file_that_does_not_fit_fails_with_that_cause_where_direct_writes_are_refused() {
+    let (folder, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+    let mut disk = RealDisk::open(folder.path(), Arc::new(move || _ = woken.send(()))).unwrap();
+    std::os::unix::fs::symlink("/dev/full", folder.path().join("snapshot.partial")).unwrap();
+    disk.put("snapshot", Box::new(|file| file.write_all(&vec![1; 1 << 20])));
+    wakes.recv().unwrap();
+    assert_eq!(disk.completed().unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert!(!folder.path().join("snapshot").exists());
 }

@@ -32,6 +32,8 @@ pub fn router(api: Arc<Api>, guest: Router) -> Router {
         .routes(routes!(accounts))
         .routes(routes!(margin))
         .routes(routes!(fees))
+        .routes(routes!(grants))
+        .routes(routes!(own_grants))
         .routes(routes!(details))
         .routes(routes!(open_orders))
         .routes(routes!(stops))
@@ -236,6 +238,29 @@ async fn accounts(caller: Caller, Params((), AfterAccount { after }): Params<(),
 #[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = u32, Path)), responses(Answers))]
 async fn account(caller: Caller, Params(account, _): Params<u32>) -> Answered {
     ask(caller, Query::Account { account }).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct AfterAgent {
+    /// The last agent of the page before.
+    after: Option<u32>,
+}
+
+/// An account's grants, with their limits and how much of them is used
+#[utoipa::path(get, path = "/v1/accounts/{account}/grants", params(("account" = u32, Path), AfterAgent), responses(Answers))]
+async fn grants(caller: Caller, Params(account, AfterAgent { after }): Params<u32, AfterAgent>) -> Answered {
+    ask(caller, Query::Grants { account, after }).await
+}
+
+/// The grants that the caller holds, on any account
+#[utoipa::path(get, path = "/v1/grants", params(AfterAccount), responses(Answers))]
+async fn own_grants(
+    caller: Caller,
+    Params((), AfterAccount { after }): Params<(), AfterAccount>,
+) -> Answered {
+    ask(caller, Query::OwnGrants { after }).await
 }
 
 /// The fees of an account's owner, if it has its own

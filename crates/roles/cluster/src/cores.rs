@@ -1,11 +1,13 @@
 //! Where a local cluster's threads run. A failure here costs only time.
 //!
 //! Twenty-one logs sync some ten thousand times a second. Where one core takes all of those
-//! interrupts, a thread that lands on it stands still for tens of milliseconds at a time.
+//! interrupts, a thread that lands on it stands still for tens of milliseconds at a time. The archives' threads of low priority
+//! do not mind that, and on a full machine they need its time.
 //!
 //! Under load, executors, gateways and workers hardly sleep. The kernel now and then puts two of them on one core,
 //! and one waits for milliseconds while other cores idle. So each gets a core that no other of them uses. The venue
 //! goes no faster than its executors, so on a large machine nothing else uses theirs (`journal/sharing-one-machine.md`).
+//! On a larger one, nor the gateways': one that loses a fifth of its core falls behind (`journal/cores-at-the-peak.md`).
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,6 +22,7 @@ use tidewater_types::NodeId;
 /// A smaller machine cannot spare one.
 const LEAST_CORES: usize = 16;
 const LEAST_CORES_TO_SET_APART: usize = 28;
+const LEAST_CORES_TO_SET_GATEWAYS_APART: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Cores {
@@ -29,6 +32,8 @@ pub(crate) struct Cores {
     pub shared: Vec<usize>,
     /// Those that are not reserved.
     pub others: Vec<usize>,
+    /// The interrupts' core, which only threads of low priority use.
+    pub background: Option<usize>,
     /// A second cluster on the machine would choose the same cores, so it reserves none.
     _claim: Option<UnixDatagram>,
 }
@@ -45,11 +50,11 @@ impl Cores {
             return None;
         }
         let swamped = swamped_core(&fs::read_to_string("/proc/interrupts").unwrap_or_default());
-        cores.retain(|&core| Some(core) != swamped);
+        let background = cores.extract_if(.., |core| Some(*core) == swamped).next();
         confine(&cores).ok()?;
 
         let claim = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("tidewater-cores").ok()?).ok()?;
-        Some(Self { _claim: Some(claim), ..Self::deal(processes.collect(), cores, usable) })
+        Some(Self { background, _claim: Some(claim), ..Self::deal(processes.collect(), cores, usable) })
     }
 
     /// The kernel fills the lowest cores first, so the busiest threads get the highest.
@@ -62,11 +67,12 @@ impl Cores {
             }
             free.clone()
         };
-        let shared = give(|it| matches!(it, NodeId::Primary(_)), usable / 2);
-        give(|it| matches!(it, NodeId::Gateway(_)), usable / 2);
+        let beside_executors = give(|it| matches!(it, NodeId::Primary(_)), usable / 2);
+        let beside_gateways = give(|it| matches!(it, NodeId::Gateway(_)), usable / 2);
         if usable >= LEAST_CORES_TO_SET_APART {
             give(|it| matches!(it, NodeId::Worker(..)), usable * 3 / 4);
-            plan.shared = shared;
+            plan.shared =
+                if usable >= LEAST_CORES_TO_SET_GATEWAYS_APART { beside_gateways } else { beside_executors };
         }
         Self { others: free, ..plan }
     }

@@ -51,8 +51,8 @@ impl LocalCluster {
         let cores = if options.frugal { None } else { Cores::plan(busy) }.unwrap_or_default();
         let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;
         // Not a flag, which the binary of an earlier release would refuse.
-        let frugal = [("TIDEWATER_FRUGAL", if options.frugal { "1" } else { "0" })];
-        let spawner = Spawner::new(&executable, &cores, [&frugal[..], &options.variables].concat())?;
+        let frugal = ("TIDEWATER_FRUGAL", if options.frugal { "1" } else { "0" });
+        let spawner = Spawner::new(&executable, &cores, [&[frugal], &options.variables[..]].concat())?;
         let state = State {
             spawner,
             processes: file.processes().map(Process::new).collect(),
@@ -231,7 +231,16 @@ impl LocalCluster {
         }
     }
 
+    /// Returns once every thread of `target` has stopped, so that it hears nothing that is sent afterwards.
     pub fn pause(&self, target: Target) -> Result<()> {
+        let target = self.resolve(target)?;
+        self.begin_pause(target)?;
+        self.struck(&mut self.state().processes, target).into_iter().for_each(|it| it.wait_until_paused());
+        Ok(())
+    }
+
+    /// Only sends the signal. One thread must run to take it, and on a busy machine the others go on until then.
+    pub fn begin_pause(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::SIGSTOP)
     }
 

@@ -10,7 +10,9 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, Sender, bounded};
+use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use tidewater_config::Folder;
 use tidewater_node::{Directives, Usage, confine};
@@ -22,6 +24,7 @@ use crate::cores::Cores;
 pub(crate) struct Spawner {
     executable: PathBuf,
     cores: BTreeMap<NodeId, usize>,
+    background_core: Option<usize>,
     variables: Vec<(&'static str, &'static str)>,
     commands: Sender<Command>,
     children: Receiver<io::Result<Child>>,
@@ -46,6 +49,7 @@ impl Spawner {
         Ok(Self {
             executable: executable.to_owned(),
             cores: cores.reserved.clone(),
+            background_core: cores.background,
             variables,
             commands,
             children,
@@ -58,6 +62,8 @@ impl Spawner {
         let mut command = Command::new(&self.executable);
         command.args(["node", &node.to_string(), "--launched", "--dir"]).arg(folder.path());
         command.args(self.cores.get(&node).map(|core| format!("--core={core}")));
+        // Not a flag, which the binary of an earlier release would refuse.
+        command.envs(self.background_core.map(|core| ("TIDEWATER_BACKGROUND_CORE", core.to_string())));
         command.envs(self.variables.iter().copied());
         command
             .stdin(Stdio::piped())
@@ -131,6 +137,13 @@ impl Process {
         {
             self.paused = signal == Signal::SIGSTOP;
         }
+    }
+
+    pub(crate) fn wait_until_paused(&self) {
+        let Some(child) = self.child.as_ref().filter(|_| self.paused) else { return };
+        // The state stays there to be read again, so an exit is still collected as usual.
+        let states = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+        while waitid(Id::Pid(Pid::from_raw(child.id().cast_signed())), states) == Err(Errno::EINTR) {}
     }
 
     /// They die together, and count as not started from now on, although each may take a while to die.

@@ -97,6 +97,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         shards: options.shards,
         pace_us: Some(options.pace_us.unwrap_or_else(pace_for_this_machine_us)),
         round_trips_ms: options.topology.round_trips_ms(),
+        leader_region: None,
         first_port: HostList::default_first_port(),
         open_admin: false,
         history: options.history.or(before.map(|before| before.history)).unwrap_or_default(),
@@ -134,5 +135,5 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
 /// Every pace costs each of some thirty threads a wake-up, so fewer cores need a longer one.
 fn pace_for_this_machine_us() -> Micros {
     let cores = thread::available_parallelism().map_or(1, usize::from) as Micros;
-    (32_000 / cores).clamp(ClusterFile::default_pace_us(), 10_000)
+    (32_000 / cores).clamp(1_000, 10_000)
 }

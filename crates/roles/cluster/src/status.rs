@@ -70,7 +70,6 @@ pub fn finalize(
     ask_all(cluster, &[leader], (&Method::POST, &order.path()), patience).remove(0)
 }
 
-/// It has a thread of its own, since a caller may be inside another runtime.
 fn ask_all<T: DeserializeOwned + Send>(
     cluster: &ClusterFile,
     nodes: &[NodeId],
@@ -80,12 +79,13 @@ fn ask_all<T: DeserializeOwned + Send>(
     let is_remote = nodes.iter().any(|&node| cluster.remote_admin_address(node).is_some());
     let tls = is_remote.then(|| tls::monitor_config(cluster).map(TlsConnector::from));
     let ask_locally = async |node| {
-        request(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), call).await
+        request(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), call, "").await
     };
     let ask = async |&node: &NodeId| {
         let body = match (cluster.remote_admin_address(node), &tls) {
             (Some(address), Some(Ok(tls))) => {
-                request(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, call).await
+                request(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, call, "")
+                    .await
             }
             (Some(_), Some(Err(error))) => ask_locally(node)
                 .await
@@ -94,6 +94,15 @@ fn ask_all<T: DeserializeOwned + Send>(
         };
         serde_json::from_slice(&body?).context("its answer is not one of this version")
     };
+    each_in_time(nodes, patience, ask)
+}
+
+/// It has a thread of its own, since a caller may be inside another runtime.
+pub(crate) fn each_in_time<N: Sync, T: Send>(
+    nodes: &[N],
+    patience: Duration,
+    ask: impl AsyncFn(&N) -> Result<T> + Sync,
+) -> Vec<Result<T>> {
     let ask_in_time = async |node| {
         let answer = tokio::time::timeout(patience, ask(node)).await;
         answer.unwrap_or_else(|_| Err(anyhow!("it was silent for {patience:?}")))
@@ -101,8 +110,7 @@ fn ask_all<T: DeserializeOwned + Send>(
     let run = || {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
-        let answers =
-            runtime.block_on(stream::iter(nodes).map(|node| ask_in_time(node)).buffered(AT_ONCE).collect());
+        let answers = runtime.block_on(stream::iter(nodes).map(&ask_in_time).buffered(AT_ONCE).collect());
         // A name that is still being looked up must not hold the caller.
         runtime.shutdown_background();
         answers
@@ -111,7 +119,7 @@ fn ask_all<T: DeserializeOwned + Send>(
 }
 
 /// Tries all of a name's addresses at once, since a dead one may be silent for longer than the caller waits.
-async fn dial(address: &Address) -> Result<TcpStream> {
+pub(crate) async fn dial(address: &Address) -> Result<TcpStream> {
     let found = lookup_host((address.host(), address.port())).await.with_context(|| address.to_string())?;
     let dials: Vec<_> = found.map(|it| Box::pin(TcpStream::connect(it))).collect();
     ensure!(!dials.is_empty(), "{} has no address", address.host());
@@ -120,15 +128,16 @@ async fn dial(address: &Address) -> Result<TcpStream> {
     Ok(socket)
 }
 
-async fn request(
+pub(crate) async fn request(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     address: &Address,
     (method, path): (&Method, &str),
+    json: &str,
 ) -> Result<Bytes> {
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    let request =
-        Request::builder().method(method).uri(path).header("host", address.to_string()).body(String::new())?;
+    let request = Request::builder().method(method).uri(path).header("host", address.to_string());
+    let request = request.header("content-type", "application/json").body(json.to_owned())?;
     let body = Limited::new(sender.send_request(request).await?.into_body(), MAX_ANSWER_BYTES);
     Ok(body.collect().await.map_err(|error| anyhow!(error))?.to_bytes())
 }

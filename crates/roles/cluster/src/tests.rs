@@ -120,7 +120,7 @@ fn each_role_gets_cores_only_if_all_of_it_fits_and_only_a_large_machine_sets_any
         let plan = crate::cores::Cores::deal(gateways.chain(replicas).collect(), (0..cores).collect(), cores);
         (plan.reserved.len(), plan.shared.len(), plan.others.len())
     };
-    assert_eq!([16, 28, 32].map(plan), [(7, 0, 9), (14, 21, 14), (22, 25, 10)]);
+    assert_eq!([16, 28, 32].map(plan), [(7, 0, 9), (14, 21, 14), (22, 17, 10)]);
 }
 
 #[test]

@@ -115,11 +115,16 @@ impl Markets {
         self.tickers.get(TICKERS_FRESH_FOR, fetch).await
     }
 
-    /// `None` if some of the last day's blocks were not kept.
+    /// `None` if some of the last day's blocks were not kept, or cannot be read now. Clients load these figures with the list of
+    /// markets, which they need even to cancel.
     pub async fn days(&self, channel: &Channel) -> Result<Arc<Option<HashMap<MarketId, Candle>>>> {
         let fetch = async {
             match channel.query_patiently(Query::Market(MarketQuery::Days { market: None })).await {
-                Err(failure) if failure.status == StatusCode::GONE => Ok(None),
+                Err(failure)
+                    if matches!(failure.status, StatusCode::GONE | StatusCode::SERVICE_UNAVAILABLE) =>
+                {
+                    Ok(None)
+                }
                 answer => Ok(
                     unpack!(answer?, Answer::Market(MarketAnswer::Days(days)) => Some(days.into_iter().collect())),
                 ),

@@ -329,6 +329,13 @@ async fn candles_are_read_from_their_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_days_figures_are_unknown_while_the_history_cannot_be_read() {
+    let bridge = answering(Arc::new(START.into()), |_| Answer::Error(QueryError::Unavailable));
+    let channel = Channel::open(&bridge, None, || ()).await.unwrap();
+    assert!(Markets::new(Units::Fitted).days(&channel).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn recent_trades_are_refused_if_some_may_be_missing() {
     let bridge = answering(Arc::new(START.into()), |query| match query {
         Query::Market(_) => {

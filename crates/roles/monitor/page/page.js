@@ -30,8 +30,8 @@ function fill(id, rows) {
   byId(id).replaceChildren(...rows.map((cells) => element("tr", cells.map((cell) => element("td", cell)))));
 }
 
-function announce(text, good) {
-  Object.assign(byId("verdict"), { textContent: text, className: good ? "good" : "bad" });
+function announce(text, className) {
+  Object.assign(byId("verdict"), { textContent: text, className });
 }
 
 let venueId;
@@ -42,7 +42,14 @@ function showOverview(venue) {
 
   const problems = [...venue.warnings, ...venue.problems.map((problem) => problem.join(" "))];
   const divergence = venue.diverged.length ? `. State hashes differ at block ${venue.diverged[0]}` : "";
-  announce(venue.orders.text + divergence, venue.orders.can_run && !divergence);
+  const caution = venue.caution ? `. ${venue.caution}` : "";
+  const colour = !venue.orders.can_run || divergence ? "bad" : caution ? "caution" : "good";
+  announce(venue.orders.text + caution + divergence, colour);
+  byId("slow").replaceChildren(...venue.slow.map((it) => element("li", it.text)));
+  fill("stages", [
+    ["", ...venue.stages.map((it) => element("span", it.stage, "quiet"))],
+    ...["cancel", "make", "take"].map((name) => [name, ...venue.stages.map((it) => figure(it[`${name}_ms`], 1))]),
+  ]);
   const leader = venue.replicas.find((replica) => replica.state === "leader");
   const inState = (state) => venue.replicas.filter((replica) => replica.state === state).map((it) => it.replica);
   const [down, disagreeing] = ["down", "disagrees"].map(inState);
@@ -120,9 +127,21 @@ function showMarket(market) {
   if (choice.length !== market.symbols.length) {
     choice.replaceChildren(...market.symbols.map((symbol) => new Option(symbol, symbol, false, symbol === market.symbol)));
   }
-  byId("closed").textContent = named("Halted", market.halted) + named("Stale price", market.stale)
-    + named("Reduce-only", market.reduce_only) + named("Delisted", market.delisted);
-  byId("mark").textContent = `mark ${market.mark}`;
+  const states = [
+    ["Halted", market.halted],
+    ["Stale price", market.stale],
+    ["Reduce-only", market.reduce_only],
+    ["Delisted", market.delisted],
+  ];
+  byId("closed").textContent = states.map(([state, symbols]) => named(state, symbols)).join("");
+  // The banner names only a few, so each market also says it itself.
+  const stateOf = (symbol) => states.filter(([, all]) => all.includes(symbol)).map(([it]) => it.toLowerCase()).join(", ");
+  for (const option of choice.options) {
+    const state = stateOf(option.value);
+    const text = state ? `${option.value} (${state})` : option.value;
+    if (option.text !== text) option.text = text;
+  }
+  byId("mark").replaceChildren(element("span", `mark ${market.mark} `), judged(stateOf(market.symbol), false));
   byId("traded").textContent = market.symbol + (market.trades ? "" : ": cannot be listed just now");
   fill("trades", (market.trades ?? []).map((it) => [
     it.height,
@@ -188,7 +207,7 @@ byId("look-up").addEventListener("submit", async (event) => {
 });
 byId("symbol").addEventListener("change", clearMarket);
 poll("overview", () => ({}), 200, showOverview, (ageS) => {
-  announce(`Unknown whether orders can run: this page's server has not answered for ${ageS} s`, false);
-  for (const id of ["totals", "problems"]) byId(id).replaceChildren();
+  announce(`Unknown whether orders can run: this page's server has not answered for ${ageS} s`, "bad");
+  for (const id of ["totals", "slow", "problems"]) byId(id).replaceChildren();
 });
 poll("market", () => ({ symbol: byId("symbol").value }), 500, showMarket, () => byId("closed").replaceChildren());

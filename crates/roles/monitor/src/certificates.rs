@@ -19,7 +19,7 @@ pub(crate) fn problems(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, St
             let others = now
                 .metrics(metric, &[])
                 .filter(|(_, it)| wanted.is_some_and(|wanted| it.value != f64::from(wanted)));
-            let problem = format!("was started with {fault}. Copy its host's folder, and restart it");
+            let problem = format!("has {fault}. Run `tidewater apply`, or copy its host's folder");
             problems.extend(others.map(|(node, _)| (NodeName(node), problem.clone())));
         }
     }

@@ -8,13 +8,19 @@ use tidewater_types::{Epoch, NodeId, QUORUM};
 use crate::Sample;
 
 /// The metrics that are of a process, whatever history it is in.
-const OF_THE_PROCESS: [&str; 8] = [
+const OF_THE_PROCESS: [&str; 14] = [
+    "authorities_digest",
     "build",
+    "cluster_file_digest",
     "epoch",
     "epoch_id",
     "epoch_planned",
     "epoch_tag",
+    "issuer_digest",
+    "links_to_review",
     "members_digest",
+    "members_revision",
+    "needs_restart",
     "shards_wanted",
     "wall_clock_seconds",
 ];
@@ -77,14 +83,20 @@ impl Sample {
     }
 }
 
+/// A gateway that got this plan would leave the replicas that trade.
+pub(crate) fn unused_plan(plan: Plan, now: &Sample) -> Option<String> {
+    let history = now.trading_history(plan).filter(|it| it.epoch < plan.epoch)?;
+    Some(format!(
+        "The cluster file plans epoch {}, and four replicas are caught up in epoch {}. Carry the plan out, or give it up \
+         with `tidewater keep-epoch`.",
+        plan.epoch, history.epoch
+    ))
+}
+
 /// A machine that starts empty, or has missed an epoch, goes by its own cluster file.
 pub(crate) fn warning(plan: Plan, now: &Sample) -> Option<String> {
-    if let Some(history) = now.trading_history(plan).filter(|it| it.epoch < plan.epoch) {
-        return Some(format!(
-            "The cluster file plans epoch {}, and four replicas are caught up in epoch {}. Carry the plan out, or give it up \
-             with `tidewater keep-epoch`.",
-            plan.epoch, history.epoch
-        ));
+    if let Some(warning) = unused_plan(plan, now) {
+        return Some(warning);
     }
     let mut others = now.metrics("epoch_planned", &[]).filter(|(_, it)| it.value != f64::from(plan.epoch.0));
     let (node, planned) = others.next()?;

@@ -1,15 +1,17 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Add;
 
 use serde::Serialize;
 use tidewater_config::{ClusterFile, NodeName};
 use tidewater_types::machine::HolderLoad;
-use tidewater_types::{Height, NodeId, ReplicaId, Shard};
+use tidewater_types::{Height, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::builds::{Build, builds};
 use crate::hashes::Hashes;
 use crate::sample::label;
-use crate::{ClassLoad, Finances, Latency, Sample, Upgrade, Verdict, load, shards};
+use crate::{
+    ClassLoad, Finances, Latency, Sample, Slow, StageTime, Upgrade, Verdict, load, shards, slow, stages,
+};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
 /// It allows for the time over which a sample is taken.
@@ -21,6 +23,11 @@ const STORE_PATIENCE_S: f64 = 10.0;
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
     pub orders: Verdict,
+    /// Says so if orders can run, but not on all replicas.
+    pub caution: Option<String>,
+    /// The parts that have been slow in the last few seconds.
+    pub slow: Vec<Slow>,
+    pub stages: Vec<StageTime>,
     /// The venue's id, in hex.
     pub venue: String,
     /// What needs a person, though every node may be ready.
@@ -74,13 +81,25 @@ impl Overview {
     /// Rates are those between the two samples.
     pub fn new(cluster: &ClusterFile, before: &Sample, now: &Sample) -> Self {
         let hashes = Hashes::compare(now);
+        let replicas =
+            Vec::from_iter(ReplicaId::all().map(|it| ReplicaView::new(cluster, it, before, now, &hashes)));
+        let (orders, round_trips_us) = (Verdict::of(now), cluster.layout().round_trips_us);
+        let regions =
+            BTreeMap::from_iter(cluster.nodes().map(|node| (node, usize::from(cluster.region(node)))));
+        let round_trip_ms = |from, to| {
+            regions
+                .get(&from)
+                .zip(regions.get(&to))
+                .map_or(0.0, |(&from, &to)| round_trips_us[from][to] as f64 / 1e3)
+        };
         Self {
-            orders: Verdict::of(now),
+            caution: caution(&replicas).filter(|_| orders.can_run == Some(true)),
+            orders,
+            slow: slow::find(now, round_trip_ms),
+            stages: stages::all(now),
             venue: cluster.venue_id().to_string(),
             warnings: warnings(cluster, now),
-            replicas: ReplicaId::all()
-                .map(|it| ReplicaView::new(cluster, it, before, now, &hashes))
-                .collect(),
+            replicas,
             hash_height: hashes.height,
             diverged: hashes.diverged.into_iter().collect(),
             finances: Finances::of(now),
@@ -111,6 +130,16 @@ impl Overview {
     }
 }
 
+fn caution(replicas: &[ReplicaView]) -> Option<String> {
+    let serving = replicas.iter().filter(|it| ["leader", "ready"].contains(&it.state)).count();
+    let outlook = match serving {
+        REPLICAS.. => return None,
+        ..=QUORUM => "and losing one more would stop trading".to_owned(),
+        _ => format!("and it takes {QUORUM}"),
+    };
+    Some(format!("Only {serving} of {REPLICAS} replicas serve, {outlook}"))
+}
+
 fn problems(now: &Sample) -> Vec<(NodeName, String)> {
     let silent =
         now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
@@ -131,7 +160,7 @@ fn other_members(cluster: &ClusterFile, now: &Sample) -> Option<(NodeName, Strin
     let mut others = now.metrics("members_digest", &[]).filter(|(_, it)| it.value != digest);
     let ((first, _), more) = (others.next()?, others.count());
     let problem = format!(
-        "and {more} more nodes have other members or private gateways than this cluster file. Copy the newest to every host"
+        "and {more} more nodes have other members or private gateways than this cluster file. Run `tidewater apply`, or copy the newest to every host"
     );
     Some((NodeName(first), problem))
 }
@@ -165,7 +194,7 @@ fn short_archives(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, String)
         let some = if now.gauge(node, "archive_oldest_block")? < oldest as f64 { "some of " } else { "" };
         let problem = format!(
             "is an archive, and lacks {some}the blocks before {oldest}. Keep any disk that has them, and see \"Replace an \
-             archive\" in docs/operations.md. If none has, give it `archive_from = {oldest}` in the host list"
+             archive\" in docs/changes.md. If none has, give it `archive_from = {oldest}` in the host list"
         );
         (oldest > cluster.follower(id).archive_from.unwrap_or(1)).then_some((NodeName(node), problem))
     };
@@ -211,6 +240,20 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     warnings.extend(crate::epochs::warning(cluster.plan(), now));
     warnings.extend(incomplete_past(cluster, now));
     warnings.extend(crate::certificates::warnings(now));
+    let mut leaders = now.metrics("leading", &[]).filter(|(_, it)| it.value > 0.0).map(|(node, _)| node);
+    if let Some((leader, wanted)) = leaders.next().zip(cluster.leader_region)
+        && cluster.region(leader) != wanted
+    {
+        warnings.push(format!(
+            "The leader is {leader}, outside region {wanted}, whose replicas may be down or slow."
+        ));
+    }
+    let mut outdated = now
+        .metrics("needs_restart", &[])
+        .filter(|(node, it)| it.value > 0.0 && !matches!(node, NodeId::Executor(_)));
+    warnings.extend(outdated.next().map(|(node, _)| {
+        format!("{node}{} must restart to use the settings in the cluster file.", and_more(outdated.count()))
+    }));
     let mut without_bbr = now.metrics("links_without_bbr", &[]).filter(|(_, it)| it.value > 0.0);
     warnings.extend(without_bbr.next().map(|(node, _)| {
         let others = and_more(without_bbr.count());

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
+use tidewater_node::RECENT;
 use tidewater_types::machine::Metric;
 use tidewater_types::{NodeId, UnixMillis};
 
@@ -71,13 +72,18 @@ impl Sample {
             .reports
             .iter()
             .flat_map(|(&node, report)| report.status.metrics.iter().map(move |it| (node, it)));
-        all.filter(move |(_, metric)| {
-            metric.name == name && filter.iter().all(|&(key, value)| label(metric, key) == Some(value))
-        })
+        all.filter(move |(_, metric)| metric.name == name && has_labels(metric, filter))
     }
 
     pub(crate) fn gauge(&self, node: NodeId, name: &str) -> Option<f64> {
         status::metric(self.reports.get(&node)?, name)
+    }
+
+    /// By how much one node's counter has risen in the last few seconds, by its own account.
+    pub(crate) fn rise(&self, node: NodeId, name: &str, filter: Filter<'_>) -> f64 {
+        let metrics = self.reports.get(&node).into_iter().flat_map(|report| &report.status.metrics);
+        let rises = metrics.filter(|it| it.name.strip_prefix(RECENT) == Some(name) && has_labels(it, filter));
+        rises.fold(0.0, |sum, it| sum + it.value)
     }
 
     /// How fast a counter rose since `before`, summed over the nodes that show it at both times and did not restart.
@@ -95,6 +101,10 @@ impl Sample {
         let span = self.taken.duration_since(before.taken);
         (!span.is_zero() && span <= LONGEST_SPAN).then(|| amount / span.as_secs_f64())
     }
+}
+
+fn has_labels(metric: &Metric, filter: Filter<'_>) -> bool {
+    filter.iter().all(|&(key, value)| label(metric, key) == Some(value))
 }
 
 pub(crate) fn label<'a>(metric: &'a Metric, key: &str) -> Option<&'a str> {

@@ -46,17 +46,8 @@ impl Clearance {
 
     /// The same for replicas' nodes whose keys are to be shut out. Nothing is lost with machines that are already gone.
     pub fn to_shut_out(nodes: &[NodeId], cluster: &ClusterFile, now: &Sample) -> Self {
-        let is_linked = |node| {
-            let replica = NodeId::replica(node).map(|it| it.to_string()).unwrap_or_default();
-            let is_its_like = |peer| match (peer, node) {
-                (NodeId::Worker(_, shard), NodeId::Worker(_, its)) => shard == its,
-                pair => matches!(pair, (NodeId::Primary(_), NodeId::Primary(_))),
-            };
-            now.metrics("linked", &[("replica", &replica)])
-                .any(|(peer, it)| is_its_like(peer) && it.value > 0.0)
-        };
         let mut this = Self::default();
-        if nodes.iter().any(|&node| now.reports.contains_key(&node) || is_linked(node)) {
+        if nodes.iter().any(|&node| is_alive(node, now)) {
             this.judge_replicas(nodes, cluster, now);
         }
         Self { ok: this.causes.is_empty(), ..this }
@@ -126,6 +117,19 @@ impl Clearance {
             list.push("No other private gateway is ready, so the oracle's prices go stale meanwhile.".into());
         }
     }
+}
+
+/// Whether a replica's node answers, or its like in another replica has a link to it.
+pub(crate) fn is_alive(node: NodeId, now: &Sample) -> bool {
+    let replica = node.replica().map(|it| it.to_string()).unwrap_or_default();
+    let is_its_like = |peer| match (peer, node) {
+        (NodeId::Worker(_, shard), NodeId::Worker(_, its)) => shard == its,
+        pair => matches!(pair, (NodeId::Primary(_), NodeId::Primary(_))),
+    };
+    now.reports.contains_key(&node)
+        || now
+            .metrics("linked", &[("replica", &replica)])
+            .any(|(peer, it)| is_its_like(peer) && it.value > 0.0)
 }
 
 /// Whether relays that are ready, and not `stopped`, lead from an executor to `node`.

@@ -15,6 +15,8 @@ use crate::sample::label;
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A change of leader is no cause for a refusal, unless it lasts this long.
+const TAKEOVER_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Upgrade {
@@ -104,6 +106,7 @@ pub fn finalize(cluster: &ClusterFile, without: &[NodeId], patience: Duration) -
     // From then on a refusal says only that this leader has not taken the order.
     let mut may_be_final = required_rules == rules;
     loop {
+        let mut is_changing_leader = false;
         let causes = match (Upgrade::of(&now), obstacles(rules, without, &now), leader(&now)) {
             (Some(it), ..) if it.rules >= rules => return Ok(Finalized::Now(rules)),
             (Some(it), ..) if it.required_rules >= rules => {
@@ -111,16 +114,24 @@ pub fn finalize(cluster: &ClusterFile, without: &[NodeId], patience: Duration) -
                 vec!["It is final, and waits for four executors to catch up.".into()]
             }
             (_, obstacles, _) if !obstacles.is_empty() => obstacles,
-            (.., None) => vec!["No replica leads.".into()],
+            (.., None) => {
+                is_changing_leader = true;
+                vec!["No replica leads.".into()]
+            }
             (.., Some(leader)) => match status::finalize(cluster, leader, &order, ANSWER_WITHIN) {
-                Ok(Err(cause)) => vec![format!("{leader} says: {cause}.")],
+                Ok(Err(cause)) => {
+                    let later = Sample::take(cluster, ANSWER_WITHIN);
+                    is_changing_leader = self::leader(&later) != Some(leader)
+                        || later.gauge(leader, "term") != now.gauge(leader, "term");
+                    vec![format!("{leader} says: {cause}.")]
+                }
                 _ => {
                     may_be_final = true;
                     vec![format!("{leader} may have taken the order, which has not committed.")]
                 }
             },
         };
-        if !may_be_final {
+        if !(may_be_final || is_changing_leader && start.elapsed() < TAKEOVER_WITHIN) {
             return Ok(Finalized::Refused(causes));
         } else if start.elapsed() > patience {
             bail!(

@@ -1,8 +1,8 @@
-//! The admin endpoints. They reach a machine by asking its own thread. All only read, but for one that needs a signature.
+//! The admin endpoints. They reach a machine by asking its own thread. All only read, but for two that need a signature.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use axum::extract::{Query, State};
@@ -15,15 +15,16 @@ use tidewater_config::{Address, ClusterFile, NodeName, tls};
 use tidewater_net::now;
 use tidewater_types::NodeId;
 use tidewater_types::machine::Status;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::driver::{Current, Remote};
+use crate::driver::Remote;
 use crate::throttles::{ThrottleLog, ThrottleQuery, ThrottleWriter, Throttles};
-use crate::{Finalize, LogQueue, Usage, metrics, serve_http};
+use crate::{Finalize, LogQueue, Usage, delivery, metrics, serve_http};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const THROTTLES_EVERY: Duration = Duration::from_millis(700);
@@ -47,8 +48,6 @@ struct Admin {
     /// Whether this is a gateway for customers: a public one, or any in a venue that has no public one.
     for_traders: bool,
     throttles: Arc<Mutex<ThrottleLog>>,
-    authority: tls::DecreeVerifier,
-    trust: tls::Trust,
 }
 
 type Remotes = State<Arc<Admin>>;
@@ -62,18 +61,15 @@ pub(crate) fn open(
     cluster: &ClusterFile,
     node: NodeId,
     remotes: Vec<Remote>,
-    trust: tls::Trust,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let listener = listen(cluster, cluster.admin_address(node))?;
     for remote in &remotes {
         tokio::spawn(log_readiness(remote.clone()));
     }
-    let (current, started_ms) = (remotes[0].cluster.clone(), now().wall_ms);
+    let (first, started_ms) = (remotes[0].clone(), now().wall_ms);
     let admin = Arc::new(Admin {
         venue: cluster.venue_id().to_string(),
         remotes,
-        authority: tls::DecreeVerifier::load(&cluster.folder)?,
-        trust,
         for_traders: matches!(node, NodeId::Gateway(id) if cluster.is_for_traders(id)),
         throttles: Arc::new(Mutex::new(ThrottleLog::new(started_ms))),
     });
@@ -88,13 +84,14 @@ pub(crate) fn open(
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/metrics", get(prometheus))
-        .route("/status", get(async |remotes| Json(reports(remotes).await)))
+        .route("/status", get(status))
         .route("/throttles", get(throttles))
         .route("/finalize", post(finalize))
-        .with_state(admin);
+        .with_state(admin)
+        .merge(delivery::routes(first.clone()));
     if let Some(address) = cluster.remote_admin_address(node) {
-        let tls = TlsAcceptor::from(tls::peer_server_config(&cluster.folder, node)?);
-        let open = move |socket| admit(socket, tls.clone(), current.clone());
+        let first = first.clone();
+        let open = move |socket| admit(socket, first.clone());
         match listen(cluster, &address) {
             Ok(listener) => drop(tokio::spawn(serve_http(listener, routes.clone(), open))),
             Err(error) => {
@@ -102,15 +99,28 @@ pub(crate) fn open(
             }
         }
     }
-    Ok(serve_http(listener, routes, |socket| async { Ok(socket) }))
+    Ok(serve_http(listener, routes, move |socket| plain_or_tls(socket, first.clone())))
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// With `open_admin` this is the only port, and a delivery holds keys. So a caller may begin with TLS.
+async fn plain_or_tls(socket: TcpStream, node: Remote) -> io::Result<Box<dyn Stream>> {
+    const TLS_HANDSHAKE: u8 = 22;
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    Ok(if first == [TLS_HANDSHAKE] { Box::new(admit(socket, node).await?) } else { Box::new(socket) })
 }
 
 /// The host's own address serves only the monitor and the venue's nodes. So `tidewater status` reaches every node, and
 /// nobody else learns anything.
-async fn admit(socket: TcpStream, tls: TlsAcceptor, cluster: Current) -> io::Result<TlsStream<TcpStream>> {
+async fn admit(socket: TcpStream, node: Remote) -> io::Result<TlsStream<TcpStream>> {
+    let tls = TlsAcceptor::from(node.tls.borrow().server.clone());
     let stream = tls.accept(socket).await?;
     let caller = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let is_admitted = caller.is_some_and(|it| tls::may_monitor(it, &cluster.borrow()));
+    let is_admitted = caller.is_some_and(|it| tls::may_monitor(it, &node.cluster.borrow()));
     is_admitted.then_some(stream).ok_or_else(|| io::ErrorKind::PermissionDenied.into())
 }
 
@@ -131,7 +141,7 @@ async fn throttles(State(admin): Remotes, Query(query): Query<ThrottleQuery>) ->
 }
 
 async fn finalize(State(admin): Remotes, Query(order): Query<Finalize>) -> impl IntoResponse {
-    if !admin.authority.accepts(&order.text(&admin.venue), &order.signature) {
+    if !admin.remotes[0].tls.borrow().accepts_decree(&order.text(&admin.venue), &order.signature) {
         return (StatusCode::FORBIDDEN, Json(Err("the venue's authority has not signed this".to_owned())));
     }
     let answer = admin.remotes[0].finalize(order).await;
@@ -140,7 +150,10 @@ async fn finalize(State(admin): Remotes, Query(order): Query<Finalize>) -> impl 
 
 async fn ask(remote: &Remote) -> (bool, Status) {
     match timeout(PATIENCE, remote.status()).await {
-        Ok(Some(status)) => (true, status),
+        Ok(Some(status)) => {
+            remote.recent.lock().await.note(Instant::now(), &status);
+            (true, status)
+        }
         _ => {
             (false, Status { waiting_for: Some("its own thread to answer".to_owned()), ..Status::default() })
         }
@@ -157,8 +170,6 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
         }
         if reports.is_empty() {
             status.add("log_dropped_lines_total", &[], LogQueue::dropped() as f64);
-            status.add("authorities_digest", &[], admin.trust.authorities.into());
-            status.add("issuer_digest", &[], admin.trust.issuer.unwrap_or(0).into());
             status.add("wall_clock_seconds", &[], now().wall_ms as f64 / 1e3);
             for (thread, cpu_s) in crate::usage::threads_cpu_s() {
                 status.add("thread_cpu_seconds_total", &[("thread", &thread)], cpu_s);
@@ -173,6 +184,14 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
         });
     }
     reports
+}
+
+async fn status(State(admin): Remotes) -> Json<Vec<Report>> {
+    let mut reports = reports(State(admin.clone())).await;
+    for (report, remote) in reports.iter_mut().zip(&admin.remotes).filter(|(it, _)| it.responsive) {
+        remote.recent.lock().await.add_rises(Instant::now(), &mut report.status);
+    }
+    Json(reports)
 }
 
 async fn health(remotes: Remotes) -> impl IntoResponse {

@@ -16,8 +16,8 @@ use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::watch;
 
-use crate::courier::Courier;
 use crate::driver::Driver;
+use crate::io_thread::IoThread;
 use crate::shutdown::Shutdown;
 
 /// How long an ending process waits for the archivist's last writes.
@@ -50,11 +50,11 @@ pub(crate) fn run(
     driver: Driver,
     shutdown: Shutdown,
 ) -> Result<()> {
-    let courier = Courier::start(&driver)?;
+    let io_thread = IoThread::start(&driver)?;
     let (publish, status) = watch::channel(Arc::new(archivist.status()));
     let (must_close, (end, ended)) = (Arc::new(AtomicBool::new(false)), bounded::<()>(1));
     let (wake_executor, is_asked_to_close, ring_to_close) =
-        (courier.waker(), must_close.clone(), ring.clone());
+        (io_thread.waker(), must_close.clone(), ring.clone());
     thread::Builder::new().name("archivist".into()).spawn(move || {
         loop {
             if is_asked_to_close.load(Relaxed) {
@@ -77,7 +77,7 @@ pub(crate) fn run(
             tracing::warn!("stopping before the archive's last writes have ended");
         }
     });
-    courier.run(driver, shutdown.watch(WithArchivist { executor, ring, status }))
+    io_thread.run(driver, shutdown.watch(WithArchivist { executor, ring, status }))
 }
 
 struct WithArchivist {

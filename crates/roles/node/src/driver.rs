@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use nix::time::ClockId;
 use tidewater_config::ClusterFile;
+use tidewater_config::tls::NodeTls;
 use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
 use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
@@ -17,7 +18,9 @@ use tidewater_types::{Micros, NodeId, ReplicaId, release};
 use tokio::sync::{Mutex, oneshot, watch};
 
 use crate::epochs::Epochs;
+use crate::following::Following;
 use crate::guard::Guard;
+use crate::recent::Recent;
 use crate::stop::Stop;
 use crate::{Finalize, roll_call};
 
@@ -35,18 +38,18 @@ enum Request {
 
 type Finalizing = (Finalize, oneshot::Sender<Result<(), String>>);
 
-/// The cluster file that a node now goes by.
-pub(crate) type Current = watch::Receiver<ClusterFile>;
-
 /// How other threads reach a machine's thread.
 #[derive(Clone)]
 pub(crate) struct Remote {
     pub node: NodeId,
-    pub cluster: Current,
+    /// The files that the node now goes by.
+    pub cluster: watch::Receiver<ClusterFile>,
+    pub tls: watch::Receiver<Arc<NodeTls>>,
     requests: Sender<Request>,
     wake: Wake,
     /// Held while a status is awaited, so that a crowd of callers costs the machine one a turn.
     asking: Arc<Mutex<()>>,
+    pub recent: Arc<Mutex<Recent>>,
 }
 
 impl Remote {
@@ -91,17 +94,18 @@ pub(crate) struct Driver {
     pub describe: Box<dyn Fn(&mut Status) + Send>,
     /// As the cluster file now says.
     pub wanted_shards: u8,
+    pub leader_region: Option<u8>,
     /// For a primary's loop to answer.
     pub finalizing: Vec<Finalizing>,
     requests: Receiver<Request>,
-    cluster: watch::Sender<ClusterFile>,
-    members_digest: u32,
+    pub following: Following,
     /// When next to see whether a node that started empty has caught up.
     look_us: Micros,
     guard: Guard,
     pub turns: Arc<Turns>,
     /// The thread's CPU time as its last turn ended.
     cpu_us: Micros,
+    quick_pace_us: Option<Micros>,
     /// The machine is on another thread, which records its own turns.
     pub is_lent: bool,
     /// The thread moves there at its first wait, once it has started all of its own.
@@ -115,10 +119,19 @@ pub(crate) struct Turns {
     busy_us: AtomicU64,
     /// Turns longer than [`Turns::LONG_US`].
     long: AtomicU64,
+    /// Time in which it should have run and did not, in stretches of over [`Turns::STALL_US`].
+    stalled_us: AtomicU64,
 }
 
 impl Turns {
     const LONG_US: Micros = 2_000;
+    const STALL_US: Micros = 30_000;
+
+    fn note_delay(&self, delay_us: Micros) {
+        if delay_us > Self::STALL_US {
+            self.stalled_us.fetch_add(delay_us, Relaxed);
+        }
+    }
 
     pub(crate) fn record(&self, length_us: Micros) {
         self.count.fetch_add(1, Relaxed);
@@ -137,9 +150,17 @@ impl Driver {
         let mut net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
         net.set_lineage(epochs.lineage);
         let (sender, requests) = bounded(MAX_REQUESTS);
-        let (current, watched) = watch::channel(cluster.clone());
-        let remote =
-            Remote { node, cluster: watched, requests: sender, wake: net.waker(), asking: Arc::default() };
+        let following = Following::new(cluster, node, net.tls().clone());
+        let (watched, tls) = (following.cluster.subscribe(), following.tls.subscribe());
+        let remote = Remote {
+            node,
+            cluster: watched,
+            tls,
+            requests: sender,
+            wake: net.waker(),
+            asking: Arc::default(),
+            recent: Arc::default(),
+        };
         let guard = Guard::new(cluster);
         Ok((
             Self {
@@ -152,14 +173,15 @@ impl Driver {
                 greeted: BTreeMap::new(),
                 describe: Box::new(|_| {}),
                 wanted_shards: cluster.wanted_shards(),
+                leader_region: cluster.leader_region,
                 finalizing: Vec::new(),
                 requests,
-                cluster: current,
-                members_digest: cluster.members_digest(),
+                following,
                 look_us: 0,
                 guard,
                 turns: Arc::default(),
                 cpu_us: 0,
+                quick_pace_us: cluster.quick_pace_us(),
                 is_lent: false,
                 core,
             },
@@ -207,9 +229,16 @@ impl Driver {
             let worked_us = cpu_us.saturating_sub(std::mem::replace(&mut self.cpu_us, cpu_us));
             self.out.set_turn_us(turn_us.min(MOST_SHARERS * worked_us));
             self.turns.record(turn_us);
+            self.turns.note_delay(turn_us.saturating_sub(worked_us));
+            // A thread that cannot finish its turns in that time would only get more work.
+            self.net.quick_pace_us =
+                self.quick_pace_us.filter(|&it| crate::spare_cores::are_spare() && worked_us < it);
+            self.out.set_quick_pace_us(self.net.quick_pace_us);
         }
+        let due_us = deadline_us.max(mono_us());
         let events = self.net.wait(deadline_us)?;
         let now = now();
+        self.turns.note_delay(now.mono_us.saturating_sub(due_us));
         for event in events {
             match event {
                 Event::Message(from, Message::AskReady) if from.replica().is_some() => {
@@ -244,10 +273,10 @@ impl Driver {
             News::ClusterFile(cluster) => {
                 self.epochs.follow_plan(cluster.plan())?;
                 self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) };
-                (self.members_digest, self.wanted_shards) =
-                    (cluster.members_digest(), cluster.wanted_shards());
-                self.cluster.send_replace(*cluster);
+                (self.wanted_shards, self.leader_region) = (cluster.wanted_shards(), cluster.leader_region);
+                self.following.set_cluster_file(*cluster);
             }
+            News::Tls(tls) => drop(self.following.tls.send_replace(tls)),
         }
         Ok(())
     }
@@ -278,6 +307,9 @@ impl Driver {
             self.epochs.note_ready();
         }
         (self.describe)(&mut status);
+        if !self.is_lent {
+            add_cpu_time(&mut status);
+        }
         let (rules, protocol) = (release::newest_rules().to_string(), Versions::spoken().to_string());
         status.add(
             "build",
@@ -290,7 +322,8 @@ impl Driver {
         status.add("epoch_planned", &[], self.epochs.plan.epoch.0.into());
         status.add("refused_links_total", &[], self.net.refused_links() as f64);
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
-        status.add("members_digest", &[], self.members_digest.into());
+        self.following.describe(&mut status);
+        status.add("links_to_review", &[], self.net.links_to_review() as f64);
         status.add("links", &[], self.net.link_count() as f64);
         for other in ReplicaId::all().filter(|&it| Some(it) != self.node.replica()) {
             let like = match self.node {
@@ -309,11 +342,18 @@ impl Driver {
             status.add("datagrams_blocked", &[("peer", &peer.to_string())], 1.0);
         }
         status.add("authority_violations_total", &[], self.guard.violations as f64);
+        self.net.report_links(&mut status);
+        status.add("loop_stalled_seconds_total", &[], self.turns.stalled_us.load(Relaxed) as f64 / 1e6);
         status.add("loop_turns_total", &[], self.turns.count.load(Relaxed) as f64);
         status.add("loop_long_turns_total", &[], self.turns.long.load(Relaxed) as f64);
         status.add("loop_busy_seconds_total", &[], self.turns.busy_us.load(Relaxed) as f64 / 1e6);
         status
     }
+}
+
+/// Must be called on the machine's own thread.
+pub(crate) fn add_cpu_time(status: &mut Status) {
+    status.add("loop_cpu_seconds_total", &[], thread_cpu_us() as f64 / 1e6);
 }
 
 fn thread_cpu_us() -> Micros {

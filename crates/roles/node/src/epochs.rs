@@ -217,6 +217,7 @@ pub(crate) fn run_primary(
     loop {
         driver.epochs.inform(&mut primary.machine, has_traded);
         primary.machine.want_shards(driver.wanted_shards);
+        primary.machine.want_leader_in(driver.leader_region);
         let deadline_us = driver.settle(&mut primary)?;
         for (order, answer) in driver.finalizing.drain(..) {
             let verdict = primary.machine.finalize(mono_us(), Rules(order.rules), order.without());

@@ -41,16 +41,20 @@ pub(crate) fn run(
 ) -> anyhow::Result<()> {
     let config = cluster.gateway(id);
     let tls = tls::gateway_config(&cluster.folder, id)?;
-    let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
+    let mut own = driver.following.tls.subscribe();
+    let certificate = own.borrow().certificate_hash();
     let local = (config.http.host() == "127.0.0.1").then_some("localhost");
     let names = config.names.iter().map(String::as_str).chain([config.http.host()]).chain(local);
-    let own_hashes = [certificate].into_iter().chain(names.map(CertificateHash::of_host)).collect();
-    let (public, tls, _watch) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes)?;
+    let name_hashes = names.map(CertificateHash::of_host).collect();
+    let (public, tls, _watch) =
+        PublicCertificate::beside(&tls, &cluster.folder, id, own.borrow().clone(), name_hashes)?;
     let described = public.clone();
     driver.describe = Box::new(move |status| described.describe(status));
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
     gateway.use_relays(&cluster.feed_sources(NodeId::Gateway(id)), &cluster.layout());
+    let neighbours = cluster.gateways.iter().filter(|it| it.home == config.home).count();
+    gateway.set_neighbours(neighbours, &cluster.layout());
     gateway.call_an_outage_after(options.least_outage_us);
     if !config.private {
         gateway.face_the_public();
@@ -88,6 +92,9 @@ pub(crate) fn run(
             deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
         }
         let now = driver.wait(&mut gateway, deadline_us)?;
+        if own.has_changed()? {
+            public.set_own(own.borrow_and_update().clone());
+        }
         public.take_renewal().inspect(|hashes| gateway.set_certificates(hashes));
         sockets.admit(now, driver.net.registry(), &mut gateway);
         sockets.notice(now, driver.net.unseen_since_us(), driver.net.ready());

@@ -4,23 +4,27 @@
 mod admin;
 mod archivist;
 pub mod backup;
-mod courier;
 mod data;
+mod delivery;
 mod driver;
 mod epochs;
 mod finalize;
+mod following;
 pub mod force_start;
 mod gateway;
 mod guard;
+mod io_thread;
 mod launcher;
 mod log_queue;
 mod marks;
 mod metrics;
 pub mod planning;
+mod recent;
 mod roles;
 mod roll_call;
 mod shutdown;
 mod small_server;
+mod spare_cores;
 mod stop;
 mod throttles;
 mod usage;
@@ -29,7 +33,7 @@ use std::num::NonZeroUsize;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use nix::sched::{CpuSet, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::Pid;
 use tidewater_config::{ClusterFile, tls};
@@ -40,11 +44,13 @@ use tokio::task::JoinSet;
 
 pub use admin::Report;
 pub use archivist::resting_orders;
+pub use delivery::Delivery;
 use driver::Driver;
 use epochs::Epochs;
 pub use finalize::Finalize;
 pub use launcher::Directives;
 pub use log_queue::LogQueue;
+pub use recent::{RECENT, RECENT_SECONDS};
 use shutdown::Shutdown;
 pub use small_server::serve_http;
 use stop::Stop;
@@ -59,6 +65,8 @@ pub struct Options {
     pub launched: bool,
     /// The core for the process's busiest thread, which in a primary is its executor's.
     pub core: Option<usize>,
+    /// One more core for the disks' threads of low priority.
+    pub background_core: Option<usize>,
     /// Its log writes little ahead, which makes a burst's syncs slower.
     pub frugal: bool,
     /// For a primary or a gateway: no shorter pause is an outage.
@@ -105,8 +113,6 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
         _ => vec![node],
     };
     check_membership(cluster, node).map_err(Stop::for_good)?;
-    // Read before any link is set up, so that it is never newer than what they trust.
-    let trust = tls::Trust::of_node(&cluster.folder, node)?;
     data::check_no_old_venue_runs(cluster, node)?;
     raise_open_file_limit()?;
     tidewater_net::take_short_turns();
@@ -129,7 +135,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(admin::open(cluster, node, remotes, trust)?);
+    tasks.spawn(admin::open(cluster, node, remotes)?);
     let wakes = drivers.iter().map(|driver| driver.net.waker()).collect();
     tasks.spawn(shutdown.on_sigterm(Timers::of(&cluster.layout()), wakes)?);
     for (node, driver) in nodes.into_iter().zip(drivers) {
@@ -155,6 +161,13 @@ pub fn raise_open_file_limit() -> Result<()> {
 pub fn confine(cores: &[usize]) -> nix::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().try_for_each(|&core| set.set(core))?;
+    sched_setaffinity(Pid::from_raw(0), &set)
+}
+
+/// Lets this thread use `core` as well as those that it has.
+fn add_core(core: usize) -> nix::Result<()> {
+    let mut set = sched_getaffinity(Pid::from_raw(0))?;
+    set.set(core)?;
     sched_setaffinity(Pid::from_raw(0), &set)
 }
 

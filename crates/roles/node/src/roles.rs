@@ -10,7 +10,7 @@ use tidewater_config::{ClusterFile, Store};
 use tidewater_executor::{Executor, Role, WorkerSpace};
 use tidewater_feeds::Relay;
 use tidewater_log::note_failed_start;
-use tidewater_net::Wake;
+use tidewater_net::{Wake, give_way};
 use tidewater_ordering::Primary;
 use tidewater_store::{RealDisk, ScratchFolder};
 use tidewater_types::disk::Disk;
@@ -44,12 +44,21 @@ pub(crate) fn run(
         tidewater_upgrade::upgrade_folder(node, &folder)
             .inspect_err(|error| note_failure(error, driver))
             .with_context(|| format!("cannot open {}", folder.display()))?;
-        let disk = RealDisk::open(&folder, wake)?;
+        let disk = RealDisk::open(&folder, wake)?.giving_way_by(Arc::new(move || {
+            give_way();
+            // A failure costs only time.
+            _ = options.background_core.map(crate::add_core);
+        }));
         Ok(Box::new(if options.frugal { disk.with_small_segments() } else { disk }))
     };
     // Its name keeps it out of backups, and of what an epoch sets aside.
     let scratch = Box::new(ScratchFolder::new(folder.join(".cache")));
-    let disk = |driver: &mut Driver| disk_waking(driver, wake);
+    let disk = |driver: &mut Driver| {
+        disk_waking(driver, wake).inspect(|disk| {
+            let syncs = disk.sync_times();
+            driver.describe = Box::new(move |status| syncs.report(status));
+        })
+    };
     match node {
         NodeId::Primary(replica) => {
             let mut primary = Primary::open(replica, layout, incarnation(), disk(&mut driver)?)

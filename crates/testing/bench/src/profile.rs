@@ -138,7 +138,7 @@ fn counters(node: NodeId, is_observer: bool, reports: &[Report]) -> Counters {
         NodeId::Follower(_) => "follower",
         NodeId::Primary(_) | NodeId::Executor(_) => match thread {
             "primary" => "primary",
-            "executor" | "helper" | "courier" => "executor",
+            "executor" | "helper" | "executor-io" => "executor",
             _ => "storage",
         },
     };

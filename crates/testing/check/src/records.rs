@@ -48,7 +48,7 @@ impl Kind {
                 }
             }
             Action::CancelAll { .. } => Self::CancelAll,
-            Action::Revoke { .. } => Self::Revocation,
+            Action::Revoke { .. } | Action::RevokeAndClose(_) => Self::Revocation,
             _ => Self::Other,
         }
     }
@@ -60,6 +60,8 @@ pub(crate) fn list_price(action: &Action) -> u32 {
         Action::CancelMany { orders } => orders.len(),
         Action::Grant { markets, .. } => markets.len(),
         Action::GrantWithin(grant) => grant.markets.len(),
+        Action::Delegate(it) => it.0.markets.len(),
+        Action::ClosePositions(it) => it.0.markets.len(),
         Action::Quote(ladder) => {
             ladder.bids.iter().chain(&ladder.asks).filter(|(_, size)| size.0 > 0).count()
         }

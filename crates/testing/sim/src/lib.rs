@@ -55,7 +55,7 @@
 //! | part | faults |
 //! |---|---|
 //! | Processes | Kills, pauses, power cuts of any part or of everything, workers that start late, replicas lost for good |
-//! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, lost packets, capped rates, late messages from dead processes |
+//! | Links | Jitter, wandering delays, lag, cuts one way or both, resets that lose what is in flight, lost packets, capped rates, late messages from dead processes |
 //! | Disks | Slow, capped, full, wiped or rolled back; damaged bytes and headers; files lost, emptied, zeroed or cut short; writes torn or lost at a crash |
 //! | The engine | In a third of the storms, ambushes and sieges it refuses one attempt in four, whatever its holder's share |
 //! | Clocks | One site's or most sites' wrong by hours; the operator confirms them, right or not |
@@ -105,10 +105,11 @@ pub use nemesis::{Ambush, Blow, Loss};
 pub use outcome::{Coverage, Outcome};
 pub use story::forced_starts::run as run_forced_start;
 pub use story::histories::run as run_history;
-pub use story::timings::{Timings, run as time, time_beside_a_limper};
+pub use story::many_gateways::median_take_us;
+pub use story::timings::{Timings, run as time, time_beside_a_limper, time_with_spare_cores};
 pub use story::{
     change_shards_in_an_overload_between_continents, describe, restart_between_continents, run, run_ambush,
-    run_ambush_with_readers, run_with_refusals, run_with_usual_loss,
+    run_ambush_with_readers, run_with_no_preferred_region, run_with_refusals, run_with_usual_loss,
 };
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

@@ -60,6 +60,7 @@ pub struct Path {
     /// While it lags, it delivers only this often, and at this point of each period, as TCP does with a full window.
     pub lumps_us: Option<(Micros, Micros)>,
     delay_us: Micros,
+    unsteady: Unsteady,
     /// When the last packet of each channel arrives.
     last_us: [Micros; 2],
     /// The share of packets that it loses, and until when.
@@ -68,10 +69,33 @@ pub struct Path {
     queues: [SendQueue; 2],
 }
 
+/// An extra delay that is drawn anew every [`UNSTEADY_EVERY_US`].
+#[derive(Clone, Copy, Default)]
+struct Unsteady {
+    most_us: Micros,
+    until_us: Micros,
+    seed: u64,
+}
+
+const UNSTEADY_EVERY_US: Micros = 30_000;
+
+impl Unsteady {
+    fn delay_us(self, sent_us: Micros) -> Micros {
+        if sent_us >= self.until_us {
+            return 0;
+        }
+        Random::seed_from_u64(self.seed ^ (sent_us / UNSTEADY_EVERY_US)).random_range(0..=self.most_us)
+    }
+}
+
 impl Path {
     /// When something that leaves at `sent_us` arrives, if nothing is ahead of it.
     fn soonest_us(&self, sent_us: Micros) -> Micros {
-        sent_us.max(self.cut_until_us) + LEAST_DELAY_US + self.delay_us + self.lag_us(sent_us)
+        sent_us.max(self.cut_until_us)
+            + LEAST_DELAY_US
+            + self.delay_us
+            + self.lag_us(sent_us)
+            + self.unsteady.delay_us(sent_us)
     }
 
     fn lag_us(&self, sent_us: Micros) -> Micros {
@@ -156,6 +180,21 @@ impl Network {
         self.path(from, to).loss = (share, until_us);
     }
 
+    /// Delays what a node sends to other sites by up to `most_us`, whatever the load, as a host does that others share.
+    pub fn unsteady(&mut self, node: Index, most_us: Micros, until_us: Micros) {
+        let unsteady = Unsteady { most_us, until_us, seed: self.random.random() };
+        for to in Vec::from_iter((0..self.sites.len()).filter(|&to| self.sites[to] != self.sites[node])) {
+            self.path(node, to).unsteady = unsteady;
+        }
+    }
+
+    /// The same for about a third of these nodes. Returns how many.
+    pub fn draw_unsteady(&mut self, nodes: &[Index], most_us: Micros, until_us: Micros) -> usize {
+        let drawn = Vec::from_iter(nodes.iter().filter(|_| self.random.random_ratio(1, 3)));
+        drawn.iter().for_each(|&&node| self.unsteady(node, most_us, until_us));
+        drawn.len()
+    }
+
     fn loss(&mut self, now_us: Micros, from: Index, to: Index) -> f64 {
         let (share, until_us) = self.path(from, to).loss;
         self.usual_loss.max(if now_us < until_us { share } else { 0.0 })
@@ -178,6 +217,7 @@ impl Network {
     fn is_imperfect(&mut self, now_us: Micros, from: Index, to: Index) -> bool {
         self.sites[from] != self.sites[to]
             && (self.loss(now_us, from, to) > 0.0
+                || now_us < self.path(from, to).unsteady.until_us
                 || self.ports[from][0].is_capped(now_us)
                 || self.ports[to][1].is_capped(now_us))
     }
@@ -195,8 +235,16 @@ impl Network {
         for ((queue, connection), carried) in queues.iter_mut().zip(connections).zip(carried) {
             queue.measure(now_us, carried.queued_bytes(), carried.acked_bytes, connection.window_bytes());
             queue.delay_us = connection.delay_us;
+            (queue.sent_packets, queue.lost_packets) =
+                (connection.counts.sent_packets, connection.counts.lost_packets);
         }
         Some(*queues)
+    }
+
+    /// Gives every connection the window that BBR keeps from a time when the links carried more.
+    #[cfg(test)]
+    pub fn open_windows(&mut self) {
+        self.paths.iter_mut().flat_map(|path| &mut path.connections).for_each(Connection::open_window);
     }
 
     /// On any one connection.

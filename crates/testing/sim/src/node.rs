@@ -72,6 +72,8 @@ pub struct Node {
     pub slow_disk: (Micros, Micros),
     pub paused_until_us: Micros,
     pub poll_due_us: Micros,
+    /// When it was last polled, by its own clock.
+    pub polled_us: Micros,
     pub clock_error_ms: i64,
     /// Its monotonic clock less the world's.
     pub mono_offset_us: i64,
@@ -137,6 +139,7 @@ impl Node {
             slow_disk: (0, 0),
             paused_until_us: 0,
             poll_due_us: Micros::MAX,
+            polled_us: 0,
             clock_error_ms: 0,
             mono_offset_us: 0,
             lineage: Lineage::default(),
@@ -226,6 +229,7 @@ impl Node {
                 if scenario.is_strict {
                     primary.certify_first();
                 }
+                primary.want_leader_in(scenario.leader_regions[replica.index()]);
                 if let Some(patience_us) = scenario.strike_after_us {
                     primary.strike_after(patience_us);
                 }
@@ -264,6 +268,7 @@ impl Node {
                     Default::default(),
                     random.random(),
                 );
+                gateway.set_neighbours(scenario.homes.iter().filter(|&&it| it == self.site).count(), &layout);
                 if scenario.relays > 0 {
                     gateway.use_relays(&[2 + id.0 % 2, 3 - id.0 % 2, id.0 % 2].map(relay), &layout);
                 }

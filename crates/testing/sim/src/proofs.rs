@@ -4,6 +4,7 @@
 use tidewater_dag::{Certificates, HistoryReader, Verifier, moved};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::Anchor;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Height, QUORUM};
 
 use crate::disks::Disks;
@@ -44,10 +45,12 @@ impl Proofs {
         for (lane, tip) in moved(&parent, anchor) {
             let held = history.linked.iter().flatten().filter_map(|vertex| vertex.receipts.tip(lane));
             let is_certified = held.filter(|held| held.seq >= tip.seq).count() >= QUORUM;
-            if !is_certified && (lane.kind == LaneKind::Orders || !anchor.constants.overlap) {
+            let is_order = lane.kind == LaneKind::Orders;
+            if !is_certified && (is_order && anchor.rules < Rules::V6 || !anchor.constants.overlap) {
                 return Err(format!("uncertified: anchor {index} takes {lane:?} beyond its fourth receipt"));
             }
             coverage.count(if is_certified { "tips certified first" } else { "tips overlapped" });
+            coverage.add("orders overlapped", u64::from(is_order && !is_certified));
         }
         if anchor.height >= self.watched_from {
             coverage.add("batches found on four disks", self.disks.check(&parent, anchor)?);

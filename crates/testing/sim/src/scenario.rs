@@ -9,7 +9,7 @@ use tidewater_config::Topology;
 use tidewater_store::FakeBucket;
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Layout, Policy};
-use tidewater_types::{Micros, ReplicaId};
+use tidewater_types::{Micros, REPLICAS, ReplicaId};
 
 use crate::{MS, Random};
 
@@ -77,6 +77,10 @@ pub struct Scenario {
     pub is_always_heavy: bool,
     /// Workers look at their disks' free space, as in a real process. Each look is a request to the disk, and so a draw.
     pub workers_watch_space: bool,
+    /// Gateways are told when they last read their input and wrote their output, as in a real process.
+    pub gateways_time_their_input: bool,
+    /// For this much of each second a node has the cores for half the pace. Each begins its second at another time.
+    pub spare_cores_ms: u64,
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
     pub followers: u16,
@@ -87,8 +91,10 @@ pub struct Scenario {
     pub has_narrows: bool,
     /// From when trading begins, links lose up to 1% of their packets.
     pub has_usual_loss: bool,
-    /// Cancels too are certified before they are proposed.
+    /// Every batch is certified before it is proposed.
     pub is_strict: bool,
+    /// Where each replica's cluster file wants the leader.
+    pub leader_regions: [Option<u8>; REPLICAS],
     /// Leaders strike lost replicas out this soon, so that short faults lead to strikes.
     pub strike_after_us: Option<Micros>,
     pub capacity: u32,
@@ -124,6 +130,8 @@ impl Scenario {
             store: None,
             is_always_heavy: false,
             workers_watch_space: false,
+            spare_cores_ms: 0,
+            gateways_time_their_input: false,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
             relays: 0,
@@ -131,6 +139,7 @@ impl Scenario {
             has_narrows: false,
             has_usual_loss: false,
             is_strict: seed % 7 == 6,
+            leader_regions: [None; REPLICAS],
             strike_after_us: (matches!(profile, Profile::Storm | Profile::Siege) && seed % 3 == 2)
                 .then_some(seed % 4 * 20 * MS),
             capacity: if profile == Profile::Overload || profile.is_overloaded_storm(seed) {
@@ -158,6 +167,15 @@ impl Scenario {
         (self.store, self.retention.span_blocks) = (Some(Arc::default()), Some(8 << (self.seed / 7 % 3)));
         self.retention.snapshot_every_ms = self.retention.snapshot_every_ms.min(200);
         self.is_always_heavy = self.seed / 4 % 2 == 1;
+    }
+
+    /// Where only safety and progress are judged, half of the venues have cluster files that disagree.
+    pub fn prefer_a_region(&mut self) {
+        let (region, differ) =
+            (1 + self.seed / 9 % 2, !self.profile.judges_service() && self.seed / 18 % 2 == 1);
+        self.leader_regions = std::array::from_fn(|replica| {
+            Some(((region + u64::from(differ) * replica as u64) % 4) as u8).filter(|&region| region < 3)
+        });
     }
 
     pub fn set_topology(&mut self, topology: Topology) {

@@ -9,6 +9,8 @@ mod disk_faults;
 #[cfg(test)]
 mod draining;
 #[cfg(test)]
+mod early_orders;
+#[cfg(test)]
 mod empty_replicas;
 pub mod forced_starts;
 #[cfg(test)]
@@ -18,6 +20,11 @@ pub mod histories;
 mod hung_disks;
 #[cfg(test)]
 mod last_four;
+#[cfg(test)]
+mod leader_region;
+pub mod many_gateways;
+#[cfg(test)]
+mod moves;
 #[cfg(test)]
 mod narrow;
 mod pages;
@@ -77,10 +84,21 @@ struct Story<'a> {
 
 /// Runs one seed on this thread.
 pub fn run(seed: u64) -> Outcome {
+    run_changed(seed, |_| ())
+}
+
+/// Runs a seed as it was before seeds drew a region for the leader.
+pub fn run_with_no_preferred_region(seed: u64) -> Outcome {
+    run_changed(seed, |scenario| scenario.leader_regions.fill(None))
+}
+
+fn run_changed(seed: u64, change: fn(&mut Scenario)) -> Outcome {
     let profile = Profile::of(seed);
     // No service is promised to a holder that is refused, and the checker would not know that these are.
     refuse_at_random(if seed % 3 == 1 && !profile.judges_service() { REFUSE_ONE_IN } else { 0 });
-    let outcome = tell_with(seed, profile, None, (3..6).contains(&(seed % 7)));
+    let (mut scenario, random) = draw_all(seed, profile, None);
+    change(&mut scenario);
+    let outcome = tell_with((scenario, random), None, (3..6).contains(&(seed % 7)));
     refuse_at_random(0);
     outcome
 }
@@ -114,7 +132,7 @@ pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
 
 /// The same while clients read their accounts, as they do in three seeds of seven.
 pub fn run_ambush_with_readers(ambush: Ambush, seed: u64) -> Outcome {
-    tell_with(seed, profile_of(ambush), Some(ambush), true)
+    tell_with(draw_all(seed, profile_of(ambush), Some(ambush)), Some(ambush), true)
 }
 
 fn profile_of(ambush: Ambush) -> Profile {
@@ -151,11 +169,10 @@ fn draw(seed: u64, profile: Profile) -> (Scenario, Random) {
 }
 
 fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
-    tell_with(seed, profile, ambush, false)
+    tell_with(draw_all(seed, profile, ambush), ambush, false)
 }
 
-fn tell_with(seed: u64, profile: Profile, ambush: Option<Ambush>, has_readers: bool) -> Outcome {
-    let (scenario, random) = draw_all(seed, profile, ambush);
+fn tell_with((scenario, random): (Scenario, Random), ambush: Option<Ambush>, has_readers: bool) -> Outcome {
     let mut story = Story::new(&scenario, random);
     story.world.clients.readers.is_on = has_readers;
     let failure = story.play(ambush).err();
@@ -172,6 +189,8 @@ fn draw_all(seed: u64, profile: Profile, ambush: Option<Ambush>) -> (Scenario, R
     if ambush == Some(Ambush::LeaveACandidateBehind) && !seed.is_multiple_of(4) {
         scenario.retention.snapshot_every_ms = 20_000;
     }
+    // A commit rests on certificates alone only where batches wait for them.
+    scenario.is_strict |= ambush == Some(Ambush::LoseAMinorityThatRanAhead) && seed.is_multiple_of(3);
     let draws_a_change =
         ambush.is_none() && matches!(profile, Profile::Storm | Profile::Calm) && seed % 4 == 3
             || profile == Profile::Overload && seed % 200 == 50;
@@ -185,6 +204,12 @@ fn draw_all(seed: u64, profile: Profile, ambush: Option<Ambush>) -> (Scenario, R
     }
     if ambush.is_none() && (seed + seed / 50) % 4 == 1 {
         scenario.add_a_store();
+    }
+    if ambush.is_none() {
+        scenario.spare_cores_ms = [0, 0, 0, 0, 500, 1_000][(seed + seed / 50) as usize / 3 % 6];
+    }
+    if ambush.is_none() && (seed + seed / 50) % 9 == 4 {
+        scenario.prefer_a_region();
     }
     scenario.has_narrows = ambush.is_none() && (seed + seed / 50) % 3 == 1;
     scenario.has_usual_loss = ambush.is_none() && (seed + seed / 50) % 7 < 2 && !profile.judges_service();
@@ -484,6 +509,8 @@ impl<'a> Story<'a> {
         coverage.add("payments approved", witness.approvals.count);
         coverage.add("dead-man switches fired", witness.switch.times_fired);
         coverage.add("clients' switches fired", witness.switch.times_fired_apart);
+        coverage.add("loss limits breached", witness.breaches.begun);
+        coverage.add("positions closed after a breach", witness.breaches.closed);
         coverage.add("reads checked", clients.readers.checked);
         coverage.add("reads refused", clients.readers.refused);
         // A restore or a forced start undoes outcomes.

@@ -20,6 +20,7 @@ use tidewater_types::{
 
 use self::time::Time;
 use crate::MS;
+use crate::clients::budgets::Breaches;
 use crate::clients::operators::Approvals;
 use crate::clients::switches::Switch;
 use crate::node::EPOCH_MS;
@@ -57,6 +58,7 @@ pub struct Witness {
     pub stops_fired: u64,
     pub approvals: Approvals,
     pub switch: Switch,
+    pub breaches: Breaches,
     /// Isolated positions that have been closed, also by force.
     pub isolated_closed: u64,
     /// Most replicas' clocks have been ahead, so the venue's may be.
@@ -93,6 +95,7 @@ impl Witness {
             stops_fired: 0,
             approvals: Approvals::default(),
             switch: Switch::default(),
+            breaches: Breaches::default(),
             isolated_closed: 0,
             clock_may_lead: false,
             time: Time::default(),
@@ -176,7 +179,12 @@ impl Witness {
                     self.isolated_closed += closed.count() as u64;
                     // A later epoch may have undone blocks that were read here.
                     if height.epoch() == Epoch(0) && self.failure.is_none() {
-                        self.failure = self.approvals.read(&block).and(self.switch.read(&block)).err();
+                        self.failure = self
+                            .approvals
+                            .read(&block)
+                            .and(self.switch.read(&block))
+                            .and(self.breaches.read(&block))
+                            .err();
                     }
                 }
                 let is_due = height.0.is_multiple_of(16) || block.body.len() > 1 << 18;

@@ -20,6 +20,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "batches found on four disks",
         "batches repaired",
         "capped disks",
+        "unsteady hosts",
         "capped links",
         "changes of leader",
         "cold starts",
@@ -33,11 +34,14 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "isolated positions closed",
         "late workers",
         "limps",
+        "loss limits breached",
         "lossy links",
         "one-way cuts",
         "messages that a copy brought first",
+        "orders overlapped",
         "outages of the store",
         "payments approved",
+        "positions closed after a breach",
         "power cuts",
         "random refusals",
         "reads checked",
@@ -273,7 +277,7 @@ fn a_change_of_workers_in_an_overload_between_continents_is_fair() {
 /// A look-up leaves a slow executor and comes back to it, whose answer to the first try is then still on its way.
 #[test]
 fn a_late_answer_from_before_a_confirmation_is_not_taken_for_fresh() {
-    assert_all_pass(7_000_690..7_000_691, run);
+    assert_all_pass(7_000_690..7_000_691, tidewater_sim::run_with_no_preferred_region);
 }
 
 #[test]

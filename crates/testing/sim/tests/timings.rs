@@ -1,6 +1,6 @@
 //! The figures of `workloads/calm.toml` and `workloads/takeover.toml`, in virtual time. Real machines add to each.
 
-use tidewater_sim::{Blow, Kind, Loss, time, time_beside_a_limper};
+use tidewater_sim::{Blow, Kind, Loss, time, time_beside_a_limper, time_with_spare_cores};
 use tidewater_types::GatewayId;
 
 /// The limits are for a quiet host and a crowded one.
@@ -15,9 +15,19 @@ fn assert_cancels_within(blow: Blow, limits_ms: [f64; 2]) {
 #[test]
 fn with_no_fault() {
     let timings = time(None, false, 0).unwrap();
-    for (kind, limit_ms) in [(Kind::Cancel, 30.0), (Kind::Quote, 45.0), (Kind::Take, 70.0)] {
+    for (kind, limit_ms) in [(Kind::Cancel, 30.0), (Kind::Quote, 30.0), (Kind::Take, 56.0)] {
         let p99_ms = timings.percentile_ms(kind, 99);
         assert!(p99_ms <= limit_ms, "{kind:?}: {p99_ms} ms");
+    }
+}
+
+#[test]
+fn spare_cores_save_a_cancel_over_a_millisecond_and_slow_no_takeover() {
+    for (blow, limit_ms) in
+        [(None, 27.0), (Some(Blow::KillTheLeader), 40.0), (Some(Blow::FreezeTheLeader), 55.0)]
+    {
+        let p99_ms = time_with_spare_cores(blow, 0).unwrap().percentile_ms(Kind::Cancel, 99);
+        assert!(p99_ms <= limit_ms, "{p99_ms} ms");
     }
 }
 
@@ -127,4 +137,12 @@ fn a_gateway_that_limps_beside_others_costs_them_under_a_tenth() {
 #[test]
 fn a_gateway_that_limps_alone_at_its_workers_costs_the_others_under_a_tenth() {
     assert_harmless(GatewayId(6));
+}
+
+/// It is a third slower. `journal/even-blocks.md` says why.
+#[test]
+#[should_panic(expected = "takes slowed down")]
+fn known_issue_a_take_is_at_most_a_quarter_slower_with_816_gateways_than_with_14() {
+    let [few_us, many_us] = [14, 816].map(|gateways| tidewater_sim::median_take_us(gateways, 0));
+    assert!(4 * many_us <= 5 * few_us, "takes slowed down: {many_us} us against {few_us}");
 }

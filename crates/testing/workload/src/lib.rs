@@ -51,6 +51,7 @@
 //! A file is refused if it goes beyond the fault model: more than three replicas gone for good, no gateway
 //! left, more than three bad disks at once, or three while fewer than four replicas run.
 
+mod calendar;
 mod events;
 mod fault_model;
 mod model;

@@ -3,17 +3,15 @@
 //! Every sender draws from its own random stream, so its messages are the same whichever other senders
 //! share its schedule. That lets any number of threads and machines divide one workload.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use rand::Rng;
 use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
-use tidewater_types::{MarketId, Micros, Price, Side, Size};
+use tidewater_types::{MarketId, Micros, Price, Side, Size, cache};
 
+use crate::calendar::Calendar;
 use crate::population::Stream;
 use crate::{Burst, Kind, Member, Population, Prices};
 
@@ -51,7 +49,7 @@ pub struct Schedule {
     bursts: Vec<BurstWalk>,
     /// By each sender's number in the workload: its place here, if it has one.
     places: Vec<Option<u32>>,
-    upcoming: BinaryHeap<Reverse<(Micros, Origin)>>,
+    upcoming: Calendar<Origin>,
     prices: Prices,
 }
 
@@ -112,15 +110,14 @@ impl Schedule {
             senders.iter_mut().zip(0..).map(|(sender, place)| (sender.step(), Origin::Steady(place)));
         let walks = bursts.iter_mut().zip(0..);
         let walks = walks.map(|(walk, place)| (walk.step(&population, &places), Origin::Burst(place)));
-        let upcoming = steady.chain(walks).map(Reverse).collect();
+        let upcoming = Calendar::new(steady.chain(walks), population.workload.duration_us);
         Self { prices: Prices::new(&population.workload), population, senders, bursts, places, upcoming }
     }
 
     /// When the next draw is due, or `None` once the measured time holds no more.
     #[inline]
     pub fn next_due_us(&self) -> Option<Micros> {
-        let Reverse((due_us, _)) = self.upcoming.peek()?;
-        Some(*due_us).filter(|&due_us| due_us < self.population.workload.duration_us)
+        self.upcoming.first().map(|(due_us, _)| due_us)
     }
 
     /// The quotes that a sender has resting when the clock starts.
@@ -153,26 +150,36 @@ impl Iterator for Schedule {
 
     #[inline]
     fn next(&mut self) -> Option<Intent> {
-        let due_us = self.next_due_us()?;
-        let mut first: PeekMut<_> = self.upcoming.peek_mut()?;
-        let Reverse((next_us, origin)) = &mut *first;
-        let (place, kind) = match *origin {
+        let (due_us, origin) = self.upcoming.first()?;
+        let next_us;
+        let (place, kind) = match origin {
             Origin::Steady(place) => {
                 let sender = &mut self.senders[place as usize];
-                *next_us = sender.step();
+                next_us = sender.step();
                 (place as usize, self.population.group(sender.member).mix.kind_at(sender.random.random()))
             }
             Origin::Burst(place) => {
                 let walk = &mut self.bursts[place as usize];
                 let next = walk.next;
-                *next_us = walk.step(&self.population, &self.places);
+                next_us = walk.step(&self.population, &self.places);
                 next
             }
         };
+        self.upcoming.postpone(next_us, |soon| prefetch(&self.senders, soon));
         self.prices.advance(due_us);
         let Sender { member, random, markets, .. } = &mut self.senders[place];
         Some(draw(random, &self.population, *member, markets, (due_us, place, kind)))
     }
+}
+
+/// Quiet senders have left the cache since their last draws. Here they all wait for memory together.
+fn prefetch(senders: &[Sender], soon: &[(Micros, Origin)]) {
+    let steady = soon.iter().filter_map(|&(_, origin)| match origin {
+        Origin::Steady(place) => Some(&senders[place as usize]),
+        Origin::Burst(_) => None,
+    });
+    steady.clone().for_each(cache::prefetch_all);
+    steady.for_each(|sender| cache::prefetch(sender.markets.as_ptr()));
 }
 
 impl Sender {

@@ -152,19 +152,25 @@ class Switch:
         self._changed.clear()
 
     async def _run(self, timeout_s: float) -> None:
-        if not self._armed.plain:
-            await self._ask_if_finalized()
+        await self._learn_which()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renew(timeout_s))
             while not self._armed.is_finalized:
                 await asyncio.sleep(_ASK_EVERY_S)
-                if await self._ask_if_finalized():
+                if isinstance(await self._armed.ask_if_finalized(self._link, self._send), Outcome):
                     self._missed.set()
 
-    async def _ask_if_finalized(self) -> bool:
-        if not self._armed.is_finalized:
-            await self._armed.ask_if_finalized(self._link, self._send)
-        return self._armed.is_finalized
+    async def _learn_which(self) -> None:
+        """Waits until the venue says which switch it keeps. A guess could share one with another client."""
+        backoff = Backoff()
+        while not (self._armed.plain or self._armed.is_finalized):
+            fate = await self._armed.ask_if_finalized(self._link, self._send)
+            if isinstance(fate, Outcome) or _is_not_finalized(fate):
+                break
+            refusal = _lasting_refusal(fate)
+            self._cover(refusal or 0)
+            await asyncio.sleep(_ASK_EVERY_S if refusal else backoff.next_wait_s())
+        self._cover(0)
 
     async def _renew(self, timeout_s: float) -> None:
         """Each leaves on time, whatever became of the others: the venue heeds the greatest key."""

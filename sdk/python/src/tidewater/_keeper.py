@@ -113,7 +113,7 @@ class Keeper:
         elif slot.connection and self._is_delivering(slot.connection):
             self._pair.excuse(now_s, _DELIVERY_S)
         else:
-            self._leave(slot, "another gateway keeps beating it" if "limps" in step else "it went silent")
+            self._leave(slot, "it has not got well" if "unwell" in step else "it went silent")
 
     def _is_delivering(self, connection: Connection) -> bool:
         """Pongs wait behind a long reply, and the next gateway would have to send it again from its start."""

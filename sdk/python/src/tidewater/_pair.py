@@ -3,8 +3,9 @@
 A late message may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings tell
 them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the second
 is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
-diverted to it until the first is well again. A gateway that is still being beaten after a second is left,
-unless the other's pings are late too.
+diverted to it until the first is well again. If it is still being beaten after a second the two swap places,
+unless the other's pings are late too. It is then on trial as the second, and left only if it does not get
+well.
 
 It follows the Rust SDK's `failover/pair.rs`, which explains each constant. Times are in seconds."""
 
@@ -28,10 +29,12 @@ _NOISE_S = 0.008
 _ALARMING_S = 0.025
 _LIMP_S = 1
 _IDLE_FACTOR = 8
+_TRIAL_S = 2
+_REST_FACTOR = 16
 _BEHIND_BLOCKS = 3
 
 Step: TypeAlias = Literal[
-    "ping first", "ping second", "first is silent", "first limps", "second is silent", "swap"
+    "ping first", "ping second", "first is silent", "second is unwell", "second is silent", "swap"
 ]
 
 
@@ -47,6 +50,7 @@ class _Pings:
     was_paused: bool = False
     least_s: float | None = None
     excess_s: float = 0
+    last_excess_s: float = 0
     height: int = 0
     ails: bool = False
 
@@ -64,7 +68,12 @@ class _Pings:
         took_s = max(now_s - self.sent_s, 0)
         self.least_s = took_s if self.least_s is None else min(took_s, self.least_s * 1.125 + 0.0001)
         self.excess_s = (7 * self.excess_s + took_s - self.least_s) / 8
+        self.last_excess_s = took_s - self.least_s
         return took_s
+
+    def late_s(self, now_s: float) -> float:
+        """How late the newest ping was, or is by now."""
+        return now_s - self.sent_s - self.late_after_s() if self.unanswered else self.last_excess_s
 
 
 class Pair:
@@ -80,9 +89,14 @@ class Pair:
         self._heard_s = 0.0
         self._asked_s = -math.inf
         """When a late message last had the first gateway pinged."""
+        self._rest_until_s = -math.inf
+        """Until then no message has either gateway pinged, since both are swamped."""
         self._was_late = False
         self._beaten_since_s: float | None = None
         self._passed = self._alarm = self._nearer = 0
+        self._trial_until_s: float | None = None
+        """When a second gateway that was beaten as the first is left."""
+        self._second_passed = 0
 
     def second_opened(self, now_s: float) -> None:
         self._second, self._nearer = _Pings(now_s), 0
@@ -94,6 +108,7 @@ class Pair:
             self._first.due_s = self._heard_s = now_s
             self._alarm = 0
         self._second, self.diverted, self._beaten_since_s = None, False, None
+        self._trial_until_s, self._second_passed = None, 0
 
     def wants_second(self, now_s: float) -> bool:
         overdue = self._first.unanswered and now_s >= self._late_at_s() + 10 * _ALARMING_S
@@ -127,7 +142,7 @@ class Pair:
             gap_s = min(patience_s * 0.75, _COMPARING_S)
         else:
             gap_s = max(patience_s * 0.75, asked_after_s)
-        if is_suspect and now_s >= self._asked_s + gap_s:
+        if is_suspect and now_s >= max(self._asked_s + gap_s, self._rest_until_s):
             self._first.due_s = self._asked_s = now_s
             if self._second and waited_s >= patience_s * 1.5:
                 self._second.due_s = now_s
@@ -148,8 +163,14 @@ class Pair:
         self._heard_s, self._was_late, self.diverted = now_s, late_s >= 0, False
         self._alarm = min(self._alarm + 4, 16) if late_s >= _ALARMING_S else max(self._alarm - 1, 0)
         self._passed += not self._was_late
+        shared_s = min(self._second.late_s(now_s) if self._second else 0, self._first.last_excess_s)
         if still_ails or is_behind:
             self._beaten(now_s)
+        elif shared_s >= _ALARMING_S and not ails:
+            # Thousands of clients that kept comparing would keep every gateway late.
+            rest_s = min(_REST_FACTOR * shared_s, self._silence_s / _PINGS_PER_SILENCE)
+            self._first.due_s = self._rest_until_s = now_s + rest_s
+            self._was_late, self._beaten_since_s = False, None
         elif self._passed > _CONVINCING_PINGS:
             self._beaten_since_s = None
 
@@ -162,8 +183,18 @@ class Pair:
         is_current = not ails and height + _BEHIND_BLOCKS > first.height
         is_nearer = first.least_s is not None and _outdoes(took_s, first.least_s)
         self._nearer = self._nearer + 1 if is_nearer and is_current else 0
-        if self._nearer or first.least_s is None:
+        # What the first has not answered would be watched by nobody after the swap, so it follows now.
+        self.diverted |= self._nearer >= _CONVINCING_PINGS
+        self._second_passed = self._second_passed + 1 if is_current and took_s < prompt_s else 0
+        if self._second_passed >= _CONVINCING_PINGS:
+            self._trial_until_s = None
+        is_on_trial = self._trial_until_s is not None
+        if self._nearer or first.least_s is None or (is_on_trial and self._second_passed):
             second.due_s = now_s + 2 * _COMPARING_S
+        elif is_on_trial:
+            second.due_s = now_s + _LIMP_S / 4
+        elif second.least_s is not None and _outdoes(second.least_s, first.least_s):
+            second.due_s = now_s + self._silence_s / _PINGS_PER_SILENCE
         is_silent = first.unanswered and second.sent_s >= self._late_at_s()
         if is_current and (is_silent or first.ails):
             self._beaten(now_s)
@@ -180,7 +211,9 @@ class Pair:
         if first.unanswered:
             steps = [(self._quiet_since_s() + self._silence_s, "first is silent")]
         if self.diverted and self._beaten_since_s is not None:
-            steps.append((max(self._worse_from_s(), self._beaten_since_s + _LIMP_S), "first limps"))
+            steps.append((max(self._worse_from_s(), self._beaten_since_s + _LIMP_S), "swap"))
+        if self._trial_until_s is not None and not self._second_passed and not self.diverted:
+            steps.append((self._trial_until_s, "second is unwell"))
         if second and second.unanswered:
             steps.append((second.sent_s + self._silence_s, "second is silent"))
         elif second and self._nearer >= _CONVINCING_PINGS:
@@ -201,9 +234,10 @@ class Pair:
         elif step == "ping second" and self._second:
             self._second.send(now_s, _SPARE_PING_S)
         elif step == "swap" and self._second:
-            former = self._first
+            former, was_beaten = self._first, self._beaten_since_s is not None
             self.closed(now_s, first=True)
             self._second, self._nearer = former, 0
+            self._trial_until_s = now_s + _TRIAL_S if was_beaten else None
 
     def excuse(self, now_s: float, gap_s: float) -> None:
         """The event loop was blocked for `gap_s`, so that much of any silence was its own. A ping may not
@@ -214,6 +248,8 @@ class Pair:
                 pings.was_paused = True
         if self._beaten_since_s is not None:
             self._beaten_since_s += gap_s
+        if self._trial_until_s is not None:
+            self._trial_until_s += gap_s
 
     def _is_behind(self) -> bool:
         return self._second is not None and self._first.height + _BEHIND_BLOCKS <= self._second.height

@@ -1,6 +1,7 @@
 """Queries and subscriptions: all that a sender can read."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any, TypeVar, Unpack
 from uuid import UUID
 
@@ -74,12 +75,17 @@ class Reader:
 
     async def accounts(self) -> list[views.AccountSummary]:
         """The accounts that this sender owns."""
-        accounts: list[views.AccountSummary] = []
-        while True:
-            page = await self._ask("accounts", after=accounts[-1].id if accounts else None)
-            accounts += _present(page.accounts)
-            if not page.more:
-                return accounts
+        return await self._every_page("accounts", lambda page: page.accounts, lambda it: it.id)
+
+    async def grants(self, account: int) -> list[views.FullGrant]:
+        """An account's grants, with their limits and how much of them is used. An agent gets only its own."""
+        return await self._every_page(
+            "grants", lambda page: page.grants, lambda it: it.agent, account=account
+        )
+
+    async def own_grants(self) -> list[views.FullGrant]:
+        """The grants that this sender holds, on any account."""
+        return await self._every_page("own_grants", lambda page: page.grants, lambda it: it.account)
 
     async def account(self, account: int) -> views.Account:
         return _present((await self._ask("account", account=account)).account)
@@ -102,21 +108,13 @@ class Reader:
 
     async def open_orders(self, account: int) -> list[views.OpenOrder]:
         """Every open order of an account. Pages are read one after another, not at one instant."""
-        orders: list[views.OpenOrder] = []
-        while True:
-            page = await self._ask("open_orders", account=account, after=orders[-1].order if orders else None)
-            orders += _present(page.orders)
-            if not page.more:
-                return orders
+        return await self._every_page(
+            "open_orders", lambda page: page.orders, lambda it: it.order, account=account
+        )
 
     async def stops(self, account: int) -> list[views.WaitingStop]:
         """Every stop of an account's that has yet to fire."""
-        stops: list[views.WaitingStop] = []
-        while True:
-            page = await self._ask("stops", account=account, after=stops[-1].name if stops else None)
-            stops += _present(page.stops)
-            if not page.more:
-                return stops
+        return await self._every_page("stops", lambda page: page.stops, lambda it: it.name, account=account)
 
     async def fills(self, account: int, start: int) -> tuple[list[views.FillAt], int]:
         """One page of an account's fills from block `start` on, and the block to ask from next."""
@@ -221,6 +219,20 @@ class Reader:
 
     async def _watch(self, topic: dict[str, Any], start: int | None) -> Subscription[Any]:
         return await Subscription.open(self._link, self.id, self.header, topic, start)
+
+    async def _every_page(
+        self,
+        kind: str,
+        rows_of: Callable[[wire.AnswerBody], list[T] | None],
+        cursor_of: Callable[[T], object],
+        **fields: object,
+    ) -> list[T]:
+        rows: list[T] = []
+        while True:
+            page = await self._ask(kind, after=cursor_of(rows[-1]) if rows else None, **fields)
+            rows += _present(rows_of(page))
+            if not page.more:
+                return rows
 
     async def _ask(self, kind: str, **fields: object) -> wire.AnswerBody:
         # What it is told meanwhile does not count, or a busy client's gateway might never catch up.

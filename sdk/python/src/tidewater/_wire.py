@@ -35,6 +35,7 @@ class AnswerBody(Plain):
     markets: list[views.Market] | None = None
     book: views.Book | None = None
     account: views.Account | None = None
+    grants: list[views.FullGrant] | None = None
     margin: views.Margin | None = None
     fees: FeeRates | None = None
     orders: list[views.OpenOrder] | None = None

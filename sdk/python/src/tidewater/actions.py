@@ -13,6 +13,7 @@ TimeInForce: TypeAlias = Literal[
     "good_till_cancelled", "post_only", "immediate_or_cancel", "fill_or_kill", "market"
 ]
 SelfTrade: TypeAlias = Literal["cancel_resting", "cancel_incoming", "cancel_both"]
+OnBreach: TypeAlias = Literal["close", "freeze"]
 TrafficClass: TypeAlias = Literal["exit", "cancel", "make", "take"]
 Role: TypeAlias = Literal["halts", "markets", "customers", "money"]
 
@@ -190,7 +191,26 @@ class Limits(Plain):
         )
 
 
-class Grant(Tagged):
+class Budget(Plain):
+    """What an agent may put at risk over all of its markets. It counts the whole account, whoever traded."""
+
+    max_total_value: Decimal | None = None
+    """Of the positions, if the open orders on each one's worse side filled."""
+    max_loss: Decimal | None = None
+    """The most that equity may fall from its highest in the last 24 hours, net of transfers."""
+    on_breach: OnBreach | None = None
+    """The venue closes the positions by default. With "freeze" they stay, and losses can go on."""
+    max_slippage_bps: int | None = None
+    """How far from the mark they may be closed: 100 by default."""
+
+    def __post_init__(self) -> None:
+        self.max_total_value, self.max_loss = (
+            None if value is None else _plain(value) for value in (self.max_total_value, self.max_loss)
+        )
+
+
+# A gateway of 0.5.0 refuses a field that it does not know, even if that is null.
+class Grant(Tagged, omit_defaults=True):
     """Lets `agent` trade `account` from the next block on. No `markets` means all of them."""
 
     account: int
@@ -198,13 +218,38 @@ class Grant(Tagged):
     markets: tuple[str, ...] = ()
     expires_ms: int | None = None
     limits: Limits | None = None
+    budget: Budget | None = None
+    may_set_leverage: bool = False
+    """Lets the agent change the account's leverage and margin mode."""
 
 
-class Revoke(Tagged):
+class Close(Plain):
+    max_slippage_bps: int | None = None
+    """How far from the mark: 100 by default, and a supervisor may not allow more."""
+
+
+class Revoke(Tagged, omit_defaults=True):
     """Ends a grant, and cancels the agent's orders on the account in the same block."""
 
     account: int
     agent: int
+    close: Close | None = None
+    """Has the venue close the positions in the grant's markets too."""
+
+
+class LiftBreach(Tagged):
+    """Lets an agent trade again after it reached its loss limit, and counts losses afresh."""
+
+    account: int
+    agent: int
+
+
+class ClosePositions(Tagged):
+    """Has the venue close positions, for an owner or a supervisor. No `markets` means all of them."""
+
+    account: int
+    markets: tuple[str, ...] = ()
+    max_slippage_bps: int | None = None
 
 
 class AddAccount(Tagged):
@@ -259,7 +304,7 @@ class Withdraw(_Payment):
 
 
 class GrantSupervisor(Tagged):
-    """Lets `agent` not trade, but read the account, cancel all of its orders and revoke its other agents."""
+    """Lets `agent` not trade, but read the account, cancel its orders, close positions and revoke agents."""
 
     account: int
     agent: int
@@ -510,7 +555,7 @@ Action: TypeAlias = (
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
     | SetLeverage | MoveMargin | ReduceOnly | SetTiers | GrantSupervisor | SetFees
-    | SetClock | SetSigner | PreventSelfTrades
+    | SetClock | SetSigner | PreventSelfTrades | LiftBreach | ClosePositions
     | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
 )  # fmt: skip
 
@@ -527,8 +572,8 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "make" if spelling in ("post_only", "alo") and not action.order.trigger else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
-        case SetLeverage() | MoveMargin() | GrantSupervisor() | PreventSelfTrades():
+        case SetLeverage() | MoveMargin() | GrantSupervisor() | PreventSelfTrades() | LiftBreach():
             return "take"
-        case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer() | SetSigner():
+        case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer() | SetSigner() | ClosePositions():
             return "take"
     return None

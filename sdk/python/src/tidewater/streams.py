@@ -175,9 +175,27 @@ class Detail(Tagged):
     details: Details
 
 
+class Breach(Tagged):
+    """An agent has reached its loss limit. The removal of its orders follows."""
+
+    breach: views.Breach
+
+
+class Closed(Tagged):
+    """The venue closed some of a position, by the fills before this. It tries again for what is `left`."""
+
+    account: int
+    market: str
+    agent: int | None
+    """Whose breach or revocation it follows."""
+    filled: Decimal
+    left: Decimal
+
+
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
     | Reduced | Sweep | Quoted | Labelled | Detail | Capacity | IsolatedMargin | Fired | Mark
+    | Breach | Closed
 )  # fmt: skip
 
 

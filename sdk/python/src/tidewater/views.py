@@ -3,7 +3,7 @@
 from decimal import Decimal
 
 from ._tagged import Plain
-from .actions import Action, MarketSpec, Order, PerClass, Role, Side, Tier
+from .actions import Action, Budget, Limits, MarketSpec, OnBreach, Order, PerClass, Role, Side, Tier
 from .actions import OrderName as OrderName
 
 
@@ -52,6 +52,38 @@ class Authority(Plain):
     expires_ms: int | None
     supervisor: bool = False
     """The agent cannot trade, but may cancel any order and revoke other agents."""
+
+
+class Breach(Plain):
+    """An account's loss has reached an agent's limit."""
+
+    account: int
+    agent: int
+    time_ms: int
+    loss: Decimal
+    max_loss: Decimal
+    on_breach: OnBreach
+
+
+class FullGrant(Plain):
+    """A grant in force, and how much of its budget is used. No `markets` means all of them."""
+
+    account: int
+    agent: int
+    markets: list[str]
+    expires_ms: int | None
+    supervisor: bool
+    may_set_leverage: bool
+    limits: Limits
+    budget: Budget
+    total_value: Decimal
+    """What counts towards `budget.max_total_value`."""
+    loss: Decimal | None
+    """What counts towards `budget.max_loss`, if there is one."""
+    breach: Breach | None
+    """Until the owner lifts it, the agent may send only reduce-only orders."""
+    closing: list[str]
+    """The markets in which the venue has yet to close the positions, after that breach."""
 
 
 class Account(Plain):
@@ -188,6 +220,11 @@ class ClassUsage(Plain, rename={"traffic_class": "class"}):
     offered_per_s: int
     cost_percent: int
     """What its messages have lately cost, as a percentage of their list price."""
+
+    @property
+    def left_per_s(self) -> int:
+        """A message beyond this may be throttled, and is then told when to retry."""
+        return max(0, self.share_per_s - self.offered_per_s)
 
 
 class Usage(Plain):

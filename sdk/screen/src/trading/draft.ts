@@ -33,9 +33,11 @@ export function readAmount(name: string, typed: string, step: string): string {
   return value.toFixed();
 }
 
-function readSlippage(typed: string): number {
-  const percent = Big(readAmount("slippage", typed, "0.01"));
-  if (percent.gt(100)) throw new BadField("The slippage must be at most 100%.");
+/** From a percentage. */
+export function readBasisPoints(name: string, typed: string, mayBeZero = false): number {
+  if (mayBeZero && /^0+(\.0*)?$/.test(typed.trim())) return 0;
+  const percent = Big(readAmount(name, typed, "0.01"));
+  if (percent.gt(100)) throw new BadField(`The ${name} must be at most 100%.`);
   return percent.times(100).toNumber();
 }
 
@@ -52,7 +54,7 @@ export function readOrder(draft: Draft, spec: MarketSpec, account: number): Orde
   }
   if (draft.kind === "market" || (draft.kind === "stop" && draft.price.trim() === "")) {
     order.time_in_force = "market";
-    order.max_slippage_bps = readSlippage(draft.slippage);
+    order.max_slippage_bps = readBasisPoints("slippage", draft.slippage);
   } else {
     order.time_in_force = draft.kind === "limit" ? draft.timeInForce : "good_till_cancelled";
     order.price = readAmount("price", draft.price, spec.tick);

@@ -2,7 +2,7 @@
 
 import type { api } from "tidewater-perps";
 
-import { amount, words } from "./format";
+import { amount, money, words } from "./format";
 import { nameOrder, type Report, reportOutcome } from "./reports";
 
 export interface Event {
@@ -28,6 +28,12 @@ function eventOf(record: api.Record, account: number, sender: number): Event | u
     return forced
       ? { title: `The venue closed a position in ${market}`, report: { tone: "bad", text } }
       : undefined;
+  }
+  if (record.type === "breach") {
+    const { agent, loss, on_breach } = record.breach;
+    const then = on_breach === "close" ? "The venue closes its positions." : "Its positions stay open.";
+    const text = `The account lost ${money(loss)}. ${then}`;
+    return { title: `Agent ${agent} reached its loss limit`, report: { tone: "bad", text } };
   }
   if (record.type === "fired" && record.name.sender === sender && !record.waits_again) {
     return {

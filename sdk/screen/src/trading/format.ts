@@ -43,6 +43,10 @@ export const time = (ms: number): string => CLOCK.format(ms);
 
 export const dateAndTime = (ms: number): string => CALENDAR.format(ms);
 
+/** With the date, unless that is today's. */
+export const recentTime = (ms: number): string =>
+  new Date(ms).toDateString() === new Date().toDateString() ? time(ms) : dateAndTime(ms);
+
 /** Turns one of the API's words, such as `post_only`, into "Post only". */
 export const words = (name: string): string =>
   name.charAt(0).toUpperCase() + name.slice(1).replaceAll("_", " ");

@@ -69,6 +69,14 @@ function reportPlaced({ filled, resting }: api.EffectPlaced, details: api.Detail
   return good(parts.filter(Boolean).join(" "));
 }
 
+function reportSwept({ orders }: api.EffectSwept, action?: Action): Report {
+  const cancelled = `Cancelled ${orders} ${orders === 1 ? "order" : "orders"}.`;
+  if (action?.type !== "revoke") return good(orders === 0 ? "No order was left to cancel." : cancelled);
+  return good(
+    `Revoked. ${cancelled}${action.close ? " The venue closes the positions as the book allows." : ""}`,
+  );
+}
+
 export function reportOutcome({ effect, details }: Outcome, action?: Action): Report {
   switch (effect.type) {
     case "rejected":
@@ -78,8 +86,7 @@ export function reportOutcome({ effect, details }: Outcome, action?: Action): Re
     case "cancelled":
       return good("Cancelled.");
     case "swept":
-      if (effect.orders === 0) return good("No order was left to cancel.");
-      return good(`Cancelled ${effect.orders} ${effect.orders === 1 ? "order" : "orders"}.`);
+      return reportSwept(effect, action);
     default:
       return good(
         action?.type === "place" || action?.type === "replace"

@@ -64,6 +64,18 @@ export function orders({ trader, account }: Desk): Source<Orders> {
   });
 }
 
+/** Their use moves with every mark, as a position does. Unless they are shown, only their number and breaches matter. */
+export function grants({ supervisor, account }: Desk, areShown: boolean): Source<api.AnswerGrants> {
+  const quietMs = ({ grants }: api.AnswerGrants) =>
+    grants.some((it) => it.total_value !== "0" || it.loss) ? 2 * POSITION_MS : QUIET_MS;
+  const read = () =>
+    supervisor.query({ type: "grants", account }).catch((error: unknown) => {
+      const isEarly = error instanceof QueryFailed && error.problem.code === "not_found";
+      throw isEarly ? new Error("the venue's upgrade has not been finalized") : error;
+    });
+  return areShown ? rereadOnChange(supervisor, account, read, quietMs) : polled(QUIET_MS, read);
+}
+
 const span = { newest_first: true, limit: SHOWN_ROWS };
 
 export function fills({ trader, account }: Desk): Source<api.Page_FillRow> {

@@ -7,6 +7,7 @@ export type BalanceCause = api.BalanceCause;
 export type Book = api.Book;
 export type Candle = api.Candle;
 export type FeeRates = api.FeeRates;
+export type FullGrant = api.FullGrant;
 export type Level = api.Level;
 export type Margin = api.Margin;
 export type Market = api.Market;

@@ -4,7 +4,7 @@
  */
 
 import { del, get, keys as places, set } from "idb-keyval";
-import { type Client, mintAgent, type Sender, SigningKey } from "tidewater-perps";
+import { type Client, mintAgent, Refused, type Sender, SigningKey } from "tidewater-perps";
 
 import { type Desk, isRefusal } from "./account";
 import type { Action } from "./api";
@@ -13,6 +13,8 @@ import { authoriseInDemo, connect, type DemoAccount, type Site } from "./site";
 
 /** The trader's and the supervisor's. An agent can cancel only its own orders, so one key would not do. */
 export type Keys = [SigningKey, SigningKey];
+
+const LARGEST_KEY_FILE = 1024;
 
 const placeOf = (account: number): string => `keys of account ${account}`;
 
@@ -90,14 +92,16 @@ async function mint(owner: Sender, key: SigningKey): Promise<number> {
   return effect.sender;
 }
 
-/** The owner's secret signs one login, and is neither kept nor sent. Without an `account`, this is for its first. */
-export async function authoriseByOwner(
+/** The owner's secret signs one login, and is neither kept nor sent. Without a `chosen` account, this is for its first. */
+export async function asOwner<T>(
   site: Site,
-  secret: string,
+  keyFile: File,
   chosen: number | undefined,
-): Promise<number> {
-  const [keys, ownersKey] = [await newKeys(), await SigningKey.fromSeed(secret)];
-  const account = await briefly(site, async (client) => {
+  work: (owner: Sender, account: number) => Promise<T>,
+): Promise<T> {
+  if (keyFile.size > LARGEST_KEY_FILE) throw new Error("That is not a key file.");
+  const ownersKey = await SigningKey.fromSeed(await keyFile.text());
+  return briefly(site, async (client) => {
     const owner = await client.login(ownersKey);
     const owned = (await owner.accounts()).map((it) => it.id);
     const account = chosen ?? owned[0];
@@ -105,10 +109,30 @@ export async function authoriseByOwner(
     if (!owned.includes(account)) {
       throw new Error(`That key does not own account ${account}. It owns: ${owned.join(", ") || "none"}.`);
     }
+    return work(owner, account);
+  });
+}
+
+/** Until an upgrade from 0.5.0 is final, every grant lets its agent set leverage, and none may say so. */
+async function grantAll(owner: Sender, account: number, agent: number): Promise<void> {
+  const plain = { type: "grant", account, agent } as const;
+  await execute(owner, { ...plain, may_set_leverage: true }).catch((error: unknown) => {
+    if (error instanceof Refused && error.problem.code === "invalid") return execute(owner, plain);
+    throw error;
+  });
+}
+
+export async function authoriseByOwner(
+  site: Site,
+  keyFile: File,
+  chosen: number | undefined,
+): Promise<number> {
+  const keys = await newKeys();
+  const account = await asOwner(site, keyFile, chosen, async (owner, account) => {
     const [trader, supervisor] = [await mint(owner, keys[0]), await mint(owner, keys[1])];
     const hint = "An account has at most 16 supervisors: revoke those of browsers that you no longer use.";
     await execute(owner, { type: "grant_supervisor", account, agent: supervisor }, hint);
-    await execute(owner, { type: "grant", account, agent: trader });
+    await grantAll(owner, account, trader);
     return account;
   });
   await awaitAuthority(site, account, keys, AbortSignal.timeout(20_000));

@@ -6,13 +6,14 @@ import { type Access, readNumber } from "../venue/access";
 import { authoriseByOwner, awaitAuthority, codeFor, forgetKeys, knownAccounts, newKeys } from "../venue/keys";
 import { describe } from "../venue/live";
 import type { Site } from "../venue/site";
-import { Choice, Dialog, Field } from "./parts";
+import { Choice, Command, Dialog, Field } from "./parts";
 
-const WAYS = [
+export const WAYS = [
   ["file", "With the key file"],
   ["command", "With a command"],
 ] as const;
-const LARGEST_KEY_FILE = 1024;
+export const KEY_FILE_NOTE =
+  "The owner's key is read once, inside this page, to sign one login. It is not stored, and is sent nowhere.";
 
 interface WayProps {
   site: Site;
@@ -24,15 +25,11 @@ function ByFile({ site, account, onDone }: WayProps) {
   const [state, setState] = useState<{ isBusy?: boolean; trouble?: string }>({});
   const authorise = async (file: File) => {
     if (account.trim() && readNumber(account) === undefined) throw new Error("An account is a whole number.");
-    if (file.size > LARGEST_KEY_FILE) throw new Error("That is not a key file.");
-    onDone(await authoriseByOwner(site, await file.text(), readNumber(account)));
+    onDone(await authoriseByOwner(site, file, readNumber(account)));
   };
   return (
     <>
-      <p className="dim">
-        The owner&apos;s key is read once, inside this page, to sign one login. It is not stored, and is sent
-        nowhere.
-      </p>
+      <p className="dim">{KEY_FILE_NOTE}</p>
       <label className="stack">
         Owner&apos;s key file
         <input
@@ -88,21 +85,12 @@ function ByCommand({ site, account: typed, onDone }: WayProps) {
         number.
       </p>
       <Field label="Owner's number" value={typedOwner} onChange={setTypedOwner} />
-      {state.command && (
-        <>
-          <textarea
-            aria-label="Command"
-            readOnly
-            rows={5}
-            value={state.command}
-            onFocus={(it) => it.target.select()}
-          />
-          <p>Run this where the owner&apos;s key is, with its name after --as. Keep this open until then.</p>
-        </>
-      )}
+      {state.command && <Command text={state.command} />}
       <p role="status" className={state.trouble ? "bad" : "dim"}>
         {state.trouble ??
-          (state.command ? "Waiting for the owner…" : "Enter the account and the owner's number.")}
+          (state.command
+            ? "Waiting for the owner… Keep this open."
+            : "Enter the account and the owner's number.")}
       </p>
     </>
   );

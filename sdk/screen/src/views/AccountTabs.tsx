@@ -1,11 +1,14 @@
-/** The account's positions, orders and past. A further view of the account is one more entry of `tabs`. */
+/** The account's positions, orders, past and agents. A further view of the account is one more entry of `tabs`. */
 
 import Big from "big.js";
-import { type ReactNode, useState } from "react";
+import { type ReactNode, useMemo, useState } from "react";
+import type { api } from "tidewater-perps";
 
-import type { Desk, Orders } from "../venue/account";
+import { type Desk, grants as grantsSource, type Orders } from "../venue/account";
 import type { Margin, Market } from "../venue/api";
-import type { Live } from "../venue/live";
+import { type Live, useLive } from "../venue/live";
+import type { Site } from "../venue/site";
+import { Agents, agentsOf } from "./Agents";
 import { Fills, Ledger, OrderHistory } from "./History";
 import { MessageList } from "./Messages";
 import { CancelAll, OpenOrders } from "./OpenOrders";
@@ -13,10 +16,12 @@ import { Choice } from "./parts";
 import { Positions } from "./Positions";
 
 export interface AccountProps {
+  site: Site;
   desk: Desk;
   markets: Map<string, Market> | undefined;
   margin: Live<Margin>;
   orders: Live<Orders>;
+  grants: Live<api.AnswerGrants>;
   onChoose: (symbol: string) => void;
 }
 
@@ -26,16 +31,29 @@ export function AccountTabs({
   desk,
   isOpening,
   ...rest
-}: Omit<AccountProps, "desk"> & { desk: Desk | undefined; isOpening: boolean }) {
+}: Omit<AccountProps, "desk" | "grants"> & { desk: Desk | undefined; isOpening: boolean }) {
   const [chosen, setChosen] = useState("positions");
   const positions = rest.margin.value?.positions.filter((it) => !Big(it.size).eq(0)).length;
   const orders = rest.orders.value && rest.orders.value.orders.length + rest.orders.value.stops.length;
-  const tabs: [string, string, (props: AccountProps) => ReactNode][] = [
+  const showsAgents = chosen === "agents";
+  const grants = useLive(
+    String(desk?.account),
+    useMemo(() => desk && grantsSource(desk, showsAgents), [desk, showsAgents]),
+  );
+  const agents = desk && agentsOf(grants, desk)?.filter((it) => !it.supervisor);
+  const breaches = agents?.filter((it) => it.breach).length;
+  const agentsName = (
+    <>
+      {counted("Agents", agents?.length)} {!!breaches && <span className="bad">{breaches} breached</span>}
+    </>
+  );
+  const tabs: [string, ReactNode, (props: AccountProps) => ReactNode][] = [
     ["positions", counted("Positions", positions), Positions],
     ["orders", counted("Open orders", orders), OpenOrders],
     ["fills", "Fills", Fills],
     ["history", "Order history", OrderHistory],
     ["ledger", "Ledger", Ledger],
+    ["agents", agentsName, Agents],
     ["messages", "Messages", MessageList],
   ];
   const View = tabs.find(([id]) => id === chosen)?.[2] ?? Positions;
@@ -52,7 +70,7 @@ export function AccountTabs({
         {desk && <CancelAll desk={desk} />}
       </div>
       {desk ? (
-        <View key={desk.account} desk={desk} {...rest} />
+        <View key={desk.account} desk={desk} grants={grants} {...rest} />
       ) : (
         <p className="note">
           {isOpening ? "Logging in…" : "Connect an account to see its positions and orders."}

@@ -130,7 +130,7 @@ export function Screen({ site }: { site: Site }) {
           </aside>
           <AccountTabs
             isOpening={access.isOpening}
-            {...{ desk, margin, orders }}
+            {...{ site, desk, margin, orders }}
             markets={markets.value}
             onChoose={setWanted}
           />

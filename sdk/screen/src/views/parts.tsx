@@ -42,7 +42,7 @@ export function Fresh(props: { of: Live<unknown>[]; className?: string; children
 export function Choice<T extends string>(props: {
   label: string;
   className: string;
-  options: readonly (readonly [T, string])[];
+  options: readonly (readonly [T, ReactNode])[];
   value: T;
   onChange: (value: T) => void;
 }) {
@@ -70,6 +70,7 @@ export function Field(props: {
   onChange: (value: string) => void;
   unit?: ReactNode;
   placeholder?: string;
+  isText?: boolean;
 }) {
   const id = useId();
   return (
@@ -77,7 +78,7 @@ export function Field(props: {
       <label htmlFor={id}>{props.label}</label>
       <input
         id={id}
-        inputMode="decimal"
+        inputMode={props.isText ? "text" : "decimal"}
         autoComplete="off"
         value={props.value}
         placeholder={props.placeholder}
@@ -85,6 +86,16 @@ export function Field(props: {
       />
       {props.unit}
     </div>
+  );
+}
+
+/** One that needs the owner's key. */
+export function Command({ text }: { text: string }) {
+  return (
+    <>
+      <textarea aria-label="Command" readOnly rows={5} value={text} onFocus={(it) => it.target.select()} />
+      <p>Run this where the owner&apos;s key is, with its name after --as.</p>
+    </>
   );
 }
 
@@ -150,7 +161,8 @@ export function Dialog(props: {
 /** A dialog that sends something, and closes once that has worked. */
 export function SendDialog(props: {
   title: string;
-  verb: string;
+  /** Without one, nothing can be sent. */
+  verb: string | undefined;
   /** It may throw, with a message for the trader. */
   onSend: () => Promise<Report>;
   onClose: () => void;
@@ -174,16 +186,18 @@ export function SendDialog(props: {
         className="stack"
         onSubmit={(event) => {
           event.preventDefault();
-          if (!isBusy) void submit();
+          if (!isBusy && props.verb) void submit();
         }}
       >
         {props.children}
         <p role="status" className={report?.tone}>
           {report?.text}
         </p>
-        <button className="primary" aria-disabled={isBusy}>
-          {props.verb}
-        </button>
+        {props.verb && (
+          <button className="primary" aria-disabled={isBusy}>
+            {props.verb}
+          </button>
+        )}
       </form>
     </Dialog>
   );

@@ -13,6 +13,7 @@ use tidewater_types::{AccountId, Key, SenderId};
 
 use super::{enrol, keys, log, sheet, trace};
 use crate::commands::table::{facts, print};
+use crate::commands::trade::history::parse_time;
 use crate::commands::trade::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -88,8 +89,17 @@ pub enum Command {
     /// Show what became of anyone's messages: where and when each arrived, its block and its fills
     Trace {
         /// Such as a cancel's key, which also brings in its order and the takes that filled it
-        #[arg(required = true, value_name = "KEY")]
+        #[arg(required_unless_present = "account", conflicts_with = "account", value_name = "KEY")]
         keys: Vec<Key>,
+        /// Instead, list what ran on this account around a time, with each late cancel beside the take that beat it
+        #[arg(long, requires = "at")]
+        account: Option<u32>,
+        /// That time, as 2027-01-31T09:00:00Z or in Unix milliseconds
+        #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "account")]
+        at: Option<u64>,
+        /// How far to look on each side of it
+        #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..=300))]
+        within: u64,
     },
 }
 
@@ -99,7 +109,11 @@ pub async fn run(command: Command, session: &Session, key: Option<Key>) -> anyho
         Command::Enrol { file, claims } => return enrol::run(session, &file, claims).await,
         Command::ReplaceKey { sender, new } => return keys::replace(session, &sender, new, key).await,
         Command::Log { since, until } => return log::run(session, since, until).await.map(done),
-        Command::Trace { keys } => return trace::run(session, keys).await.map(done),
+        Command::Trace { account: Some(account), at: Some(at), within, .. } => {
+            let times = at.saturating_sub(1_000 * within)..=at.saturating_add(1_000 * within);
+            return trace::races::run(session, AccountId(account), times).await.map(done);
+        }
+        Command::Trace { keys, .. } => return trace::run(session, keys).await.map(done),
         Command::Sender { sender } => {
             let query = AdminQuery::Sender { sender: SenderId(session.sender_number(&sender).await?) };
             return show(session, session.admin(query).await?.context("no such sender")?).map(done);

@@ -87,6 +87,7 @@ pub(super) fn blocks(
 }
 
 /// A message that ran, and its block.
+#[derive(Clone)]
 pub(super) struct Ran {
     pub entry: Entry,
     pub effect: Effect,

@@ -24,11 +24,11 @@ pub struct Reached {
 
 /// The resting orders that a message is meant for. `None` means any.
 #[derive(Default)]
-struct Scope {
+pub struct Scope {
     sender: Option<SenderId>,
     account: Option<AccountId>,
     market: Option<MarketId>,
-    label: Option<Label>,
+    pub label: Option<Label>,
     only_quotes: bool,
 }
 
@@ -85,13 +85,13 @@ fn may_cause(cancel: &Ran, removal: Removal) -> bool {
     matches!(
         (&cancel.entry.action, removal),
         (Action::CancelAll { .. }, Removal::CancelAll)
-            | (Action::Revoke { .. }, Removal::Revoked)
+            | (Action::Revoke { .. } | Action::RevokeAndClose(_), Removal::Revoked)
             | (Action::CancelLabelled(_) | Action::Quote(_), Removal::Cancelled)
             | (Action::Quote(_), Removal::Replaced { .. })
     )
 }
 
-async fn scope(session: &Session, Ran { entry, effect, .. }: &Ran) -> Result<Option<Scope>> {
+pub async fn scope(session: &Session, Ran { entry, effect, .. }: &Ran) -> Result<Option<Scope>> {
     let own = Scope { sender: Some(entry.sender), ..Scope::default() };
     Ok(Some(match entry.action {
         _ if matches!(effect, Effect::Rejected(Rejection::NotAuthorised | Rejection::UnknownAccount)) => {
@@ -101,7 +101,9 @@ async fn scope(session: &Session, Ran { entry, effect, .. }: &Ran) -> Result<Opt
         Action::Quote(ref it) => {
             Scope { account: Some(it.account), market: Some(it.market), only_quotes: true, ..own }
         }
-        Action::Revoke { account, agent } => Scope { sender: Some(agent), account: Some(account), ..own },
+        ref it if let Some((account, agent)) = it.revocation() => {
+            Scope { sender: Some(agent), account: Some(account), ..own }
+        }
         Action::CancelAll { account: None, market, .. } => Scope { market, ..own },
         Action::CancelAll { account: account @ Some(id), market, agent } => {
             let it = session.sender.full_account(id).await?;
@@ -117,7 +119,7 @@ async fn scope(session: &Session, Ran { entry, effect, .. }: &Ran) -> Result<Opt
 
 impl Scope {
     /// But for its label, which the records of fills and removals lack.
-    fn covers(&self, order: OrderRef, account: AccountId, market: MarketId) -> bool {
+    pub fn covers(&self, order: OrderRef, account: AccountId, market: MarketId) -> bool {
         self.sender.is_none_or(|it| it == order.sender)
             && self.account.is_none_or(|it| it == account)
             && self.market.is_none_or(|it| it == market)
@@ -126,7 +128,7 @@ impl Scope {
 }
 
 /// True also for an order whose own block is not kept.
-async fn may_have_label(
+pub async fn may_have_label(
     session: &Session,
     name: OrderRef,
     wanted: Option<Label>,

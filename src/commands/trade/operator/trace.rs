@@ -1,5 +1,7 @@
 //! Answers "my cancel was sent before that fill": lays the cancel, its order and the takes side by side.
 
+pub mod races;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,7 +29,7 @@ use crate::commands::trade::session::{Session, explain};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Story {
     key: json::Key,
     /// By the sender's clock. All other times are the venue's. A quote's key has no time.
@@ -44,7 +46,7 @@ impl Story {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 #[serde(untagged)]
 enum End {
     Ran {
@@ -67,8 +69,7 @@ enum End {
 }
 
 pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
-    let (catalog, tells_stalls) = (session.catalog().await?, tells_stalls(session));
-    let mut tracer = Tracer { session, catalog, tells_stalls, stories: Vec::new() };
+    let mut tracer = Tracer::new(session).await?;
     for key in keys {
         let (found, otherwise) = match QuoteSlot::of(key) {
             // It is found only by way of a cancel that names it.
@@ -111,7 +112,12 @@ struct Tracer<'a> {
     stories: Vec<Story>,
 }
 
-impl Tracer<'_> {
+impl<'a> Tracer<'a> {
+    async fn new(session: &'a Session) -> Result<Self> {
+        let (catalog, tells_stalls) = (session.catalog().await?, tells_stalls(session));
+        Ok(Self { session, catalog, tells_stalls, stories: Vec::new() })
+    }
+
     /// The story of one sender's `key`, which is added unless it has been told.
     async fn tell(&mut self, key: Key, found: Result<&Ran, &Fate>) -> Result<&mut Story> {
         let sender = found.ok().map(|ran| ran.entry.sender);

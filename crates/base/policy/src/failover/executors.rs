@@ -30,6 +30,8 @@ struct Standing {
     probed_us: VecDeque<Micros>,
     /// How long its last answer took, and when that came.
     round_trip: Option<(Micros, Micros)>,
+    /// When an answer last came that took longer than a hiccup.
+    late_answer_us: Option<Micros>,
     /// Since when another has answered a probe that was sent no earlier.
     outrun_since_us: Option<Micros>,
     /// Another has run anchors far beyond `time`, and this one has run none since.
@@ -60,6 +62,7 @@ impl Standing {
             outdone_since_us: None,
             probed_us: VecDeque::new(),
             round_trip: None,
+            late_answer_us: None,
             outrun_since_us: None,
             stands_still: false,
             stalled: false,
@@ -178,6 +181,9 @@ impl Executors {
         let rank = self.peers.rank(node)?;
         let probed_us = self.standings[rank].probed_us.pop_front()?;
         self.standings[rank].round_trip = Some((now_us - probed_us, now_us));
+        if now_us - probed_us > self.peers.hiccup_us() {
+            self.standings[rank].late_answer_us = Some(now_us);
+        }
         self.standings[rank].outrun_since_us = None;
         for other in
             self.standings.iter_mut().filter(|it| it.probed_us.front().is_some_and(|&us| us <= probed_us))
@@ -185,6 +191,26 @@ impl Executors {
             other.outrun_since_us.get_or_insert(now_us);
         }
         Some(rank)
+    }
+
+    /// Whether it serves, and has not been answering probes promptly from `since_us` on. Other word from its replica may be late too.
+    pub fn is_unheard(&self, rank: usize, since_us: Micros) -> bool {
+        let Standing { round_trip, late_answer_us, .. } = self.standings[rank];
+        let asked_us = round_trip.map(|(took_us, at_us)| at_us - took_us);
+        // What a stall held up takes a moment more to be settled.
+        let was_late = late_answer_us.is_some_and(|at_us| at_us + self.peers.hiccup_us() >= since_us);
+        self.peers.is_fit(rank) && (asked_us < Some(since_us) || was_late)
+    }
+
+    /// How long the quickest besides this one took over its last probe, or has taken over the next.
+    pub fn others_round_trip_us(&self, now_us: Micros, but: usize) -> Micros {
+        let others =
+            self.standings.iter().enumerate().filter(|&(rank, _)| rank != but && self.peers.is_fit(rank));
+        let took_us = others.map(|(_, it)| {
+            let waited_us = it.probed_us.front().map_or(0, |&probed_us| now_us.saturating_sub(probed_us));
+            waited_us.max(it.round_trip.map_or(0, |(took_us, _)| took_us))
+        });
+        took_us.min().unwrap_or(0)
     }
 
     /// How long even the quickest has lately taken to answer a probe.
@@ -222,8 +248,10 @@ impl Executors {
                     || behind_us >= self.patience_us.max(self.most_patience_us.min(2 * best_us)));
             let outdone = outdoes(best_us, standing.lag.usual_us().saturating_sub(self.harmless_us));
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
-            if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + OUTDONE_US) {
-                self.peers.bar(now_us, rank);
+            if standing.stalled {
+                self.peers.bar(now_us, rank, "it has fallen behind another");
+            } else if standing.outdone_since_us.is_some_and(|us| now_us >= us + OUTDONE_US) {
+                self.peers.bar(now_us, rank, "another keeps having blocks sooner");
             } else if !outdone && self.peers.has_served_probation(now_us, rank) {
                 self.peers.pardon(now_us, rank);
             }

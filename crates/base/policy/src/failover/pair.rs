@@ -3,11 +3,13 @@
 //! A late message may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings
 //! tell them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the
 //! second is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
-//! *diverted* to it until the first is well again, and all that is unanswered follows. A gateway that is still being
-//! beaten after a second is left, unless the other's pings are late too. Busy gateways beat each other by chance, and
-//! each client that leaves one has to log all its senders in again.
+//! *diverted* to it until the first is well again, and all that is unanswered follows. If it is still being
+//! beaten after a second the two swap places, unless the other's pings are late too: busy gateways beat each other by chance.
 //!
-//! The Python SDK's `_pair.py` follows this file.
+//! The beaten gateway is kept as the second, on trial, and replaced only if it does not get well. A client that leaves a gateway has
+//! to log all its senders in again, and has no spare meanwhile. When thousands do so at once, they make the next gateway slow.
+//!
+//! The Python SDK's `_pair.py` and the TypeScript SDK's `pair.ts` follow this file.
 //!
 //! A message is late after 1.5 times the usual time. After twice that time a cancel also goes to the second gateway
 //! although the first answers pings, for at most 1 in 32 messages. The two swap places if the second answers
@@ -35,6 +37,10 @@ const GRACE_US: Micros = 5_000;
 const ALARMING_US: Micros = 25_000;
 /// The second gateway's pings wait behind no traffic of this client's, and are few, so their lateness counts this many times.
 const IDLE_FACTOR: Micros = 8;
+/// How long a gateway that was beaten has to get well as the second.
+const TRIAL_US: Micros = 2 * LIMP_US;
+/// When both gateways answer alarmingly late, neither is pinged for this many times as long.
+const REST_FACTOR: Micros = 16;
 /// Sound gateways are never this many blocks apart.
 const BEHIND_BLOCKS: u64 = 3;
 
@@ -51,7 +57,7 @@ pub enum Step {
     Ping(Line),
     /// Close this connection, for this reason, and call [`Pair::closed`].
     Leave(Line, &'static str),
-    /// The second gateway is nearer, and from now on it is the first. Both stay open.
+    /// The second gateway is nearer or keeps beating the first, and from now on it is the first. Both stay open.
     Swap,
 }
 
@@ -83,6 +89,8 @@ struct Pings {
     least_us: Option<Micros>,
     /// A moving average of how much longer they take.
     excess_us: Micros,
+    /// The same of the last alone.
+    last_excess_us: Micros,
     height: Height,
     ails: bool,
 }
@@ -106,7 +114,14 @@ impl Pings {
         let took_us = now_us.saturating_sub(self.sent_us);
         let least_us = self.least_us.map_or(took_us, |us| took_us.min(us + us / 8 + 100));
         (self.least_us, self.excess_us) = (Some(least_us), (7 * self.excess_us + took_us - least_us) / 8);
+        self.last_excess_us = took_us - least_us;
         took_us
+    }
+
+    /// How late the newest ping was, or is by now.
+    fn late_us(&self, now_us: Micros) -> Micros {
+        let waited_us = now_us.saturating_sub(self.sent_us + self.late_after_us());
+        if self.unanswered { waited_us } else { self.last_excess_us }
     }
 }
 
@@ -121,6 +136,8 @@ pub struct Pair {
     heard_us: Micros,
     /// When a late message last had it pinged.
     asked_us: Option<Micros>,
+    /// Until then no message has either gateway pinged, since both are swamped.
+    rest_until_us: Micros,
     /// Its last ping was answered late.
     was_late: bool,
     diverted: bool,
@@ -130,6 +147,8 @@ pub struct Pair {
     alarm: u8,
     /// Pings in a row that the second gateway answered much sooner than the first can.
     nearer: u8,
+    /// For a second gateway that was beaten as the first: when it is left, and the pings in a row that it has passed.
+    trial: Option<(Micros, u8)>,
     jitter: u16,
 }
 
@@ -145,11 +164,13 @@ impl Pair {
             second: None,
             heard_us: now_us,
             asked_us: None,
+            rest_until_us: 0,
             was_late: false,
             diverted: false,
             trouble: None,
             alarm: 0,
             nearer: 0,
+            trial: None,
             jitter: 0,
         }
     }
@@ -166,7 +187,7 @@ impl Pair {
             self.first = Pings { due_us: now_us, ..second.unwrap_or_default() };
             (self.heard_us, self.alarm) = (now_us, 0);
         }
-        (self.diverted, self.trouble) = (false, None);
+        (self.diverted, self.trouble, self.trial) = (false, None, None);
     }
 
     pub fn has_second(&self) -> bool {
@@ -230,7 +251,7 @@ impl Pair {
             ..LAST_MOVE_US => asked_us + (patience_us * 3 / 4).min(COMPARING_US),
             asked_after_us => asked_us + asked_after_us.max(patience_us * 3 / 4),
         };
-        if is_suspect && now_us >= self.asked_us.map_or(0, again_us) {
+        if is_suspect && now_us >= self.asked_us.map_or(0, again_us).max(self.rest_until_us) {
             (self.first.due_us, self.asked_us) = (now_us, Some(now_us));
             if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
                 second.due_us = now_us;
@@ -262,6 +283,13 @@ impl Pair {
             {
                 return self.beaten(now_us);
             }
+            // Thousands of clients that kept comparing would keep every gateway late.
+            let shared_us = self.second.map_or(0, |it| it.late_us(now_us)).min(self.first.last_excess_us);
+            if shared_us >= ALARMING_US && !pong.ails {
+                self.rest_until_us =
+                    now_us + (REST_FACTOR * shared_us).min(self.silence_us / PINGS_PER_SILENCE);
+                (self.first.due_us, self.was_late, self.trouble) = (self.rest_until_us, false, None);
+            }
             let passed = self.trouble.map(|(since_us, passed)| (since_us, passed + u8::from(!self.was_late)));
             self.trouble = passed.filter(|&(_, passed)| passed <= CONVINCING_PINGS);
         } else if let Some(second) = &mut self.second {
@@ -270,8 +298,20 @@ impl Pair {
             let is_current = !pong.ails && pong.height.0 + BEHIND_BLOCKS > self.first.height.0;
             let is_nearer = self.first.least_us.is_some_and(|first_us| outdoes(took_us, first_us));
             self.nearer = if is_nearer && is_current { self.nearer + 1 } else { 0 };
-            if self.nearer > 0 || self.first.least_us.is_none() {
+            // What the first has not answered would be watched by nobody after the swap, so it follows as in any diversion.
+            self.diverted |= self.nearer >= CONVINCING_PINGS;
+            let has_passed = is_current && took_us < prompt_us;
+            let trial =
+                self.trial.map(|(until_us, passed)| (until_us, if has_passed { passed + 1 } else { 0 }));
+            self.trial = trial.filter(|&(_, passed)| passed < CONVINCING_PINGS);
+            let can_be_nearer =
+                second.least_us.zip(self.first.least_us).is_some_and(|(us, first_us)| outdoes(us, first_us));
+            if self.nearer > 0 || self.first.least_us.is_none() || self.trial.is_some() && has_passed {
                 second.due_us = now_us + 2 * COMPARING_US;
+            } else if self.trial.is_some() {
+                second.due_us = now_us + LIMP_US / 4;
+            } else if can_be_nearer {
+                second.due_us = now_us + self.silence_us / PINGS_PER_SILENCE;
             }
             let is_silent = self.first.unanswered && second.sent_us >= late_at_us;
             if is_current && (is_silent || self.first.ails) {
@@ -326,10 +366,11 @@ impl Pair {
             true => (self.quiet_since_us() + self.silence_us, Step::Leave(Line::First, "it went silent")),
             false => (self.first.due_us, Step::Ping(Line::First)),
         };
-        let limping = self.trouble.filter(|_| self.diverted).map(|(since_us, _)| {
-            let due_us = self.worse_from_us().max(since_us + LIMP_US);
-            (due_us, Step::Leave(Line::First, "another gateway keeps beating it"))
-        });
+        let beaten = self.trouble.filter(|_| self.diverted);
+        let limping = beaten.map(|(since_us, _)| (self.worse_from_us().max(since_us + LIMP_US), Step::Swap));
+        // One that has begun to get well may finish.
+        let unwell = self.trial.filter(|&(_, passed)| passed == 0 && !self.diverted);
+        let unwell = unwell.map(|(until_us, _)| (until_us, Step::Leave(Line::Second, "it has not got well")));
         let second = self.second.map(|second| {
             if second.unanswered {
                 (second.sent_us + self.silence_us, Step::Leave(Line::Second, "it went silent"))
@@ -341,7 +382,7 @@ impl Pair {
                 (second.due_us, Step::Ping(Line::Second))
             }
         });
-        [limping, second].into_iter().flatten().fold(first, |a, b| if b.0 < a.0 { b } else { a })
+        [limping, unwell, second].into_iter().flatten().fold(first, |a, b| if b.0 < a.0 { b } else { a })
     }
 
     /// When [`Self::poll`] has a step, unless an answer comes first.
@@ -364,6 +405,7 @@ impl Pair {
             (Step::Swap, Some(second)) => {
                 std::mem::swap(&mut self.first, second);
                 self.first.due_us = now_us;
+                self.trial = self.trouble.map(|_| (now_us + TRIAL_US, 0));
                 (self.heard_us, self.diverted, self.trouble) = (now_us, false, None);
                 (self.alarm, self.nearer) = (0, 0);
             }
@@ -380,6 +422,8 @@ impl Pair {
             let has_begun_again = std::mem::replace(&mut pings.was_paused, true);
             pings.sent_us = if has_begun_again { now_us.min(pings.sent_us + gap_us) } else { now_us };
         }
-        self.trouble = self.trouble.map(|(since_us, passed)| (since_us + gap_us, passed));
+        for (at_us, _) in [&mut self.trouble, &mut self.trial].into_iter().flatten() {
+            *at_us += gap_us;
+        }
     }
 }

@@ -20,6 +20,8 @@ struct Peer {
     fit: bool,
     /// When it was last found wanting. Until it is pardoned, it is only a last resort.
     barred_us: Option<Micros>,
+    /// What was found, for the log.
+    fault: &'static str,
     probation: Probation,
     /// What it was sent must be sent again, once there is another node to take it.
     failed: bool,
@@ -81,6 +83,7 @@ impl Peers {
             dialled: false,
             fit: false,
             barred_us: None,
+            fault: "",
             probation: Probation::default(),
             failed: false,
             good_since_us: None,
@@ -124,9 +127,15 @@ impl Peers {
         (0..self.len()).find(|&rank| self.peers[rank].good_since_us.is_some() && Some(rank) != but)
     }
 
-    /// Whether another node has been good for longer than a hiccup that all share takes to end.
-    pub fn has_steady_spare(&self, now_us: Micros, but: usize) -> bool {
-        (0..self.len()).any(|rank| rank != but && self.peers[rank].has_been_good(now_us, self.overlap_us))
+    /// How long a hiccup that all share takes to end.
+    pub fn hiccup_us(&self) -> Micros {
+        self.overlap_us
+    }
+
+    /// The other nodes that have been good for longer than a hiccup.
+    pub fn steady_spares(&self, now_us: Micros, but: usize) -> impl Iterator<Item = usize> {
+        (0..self.len())
+            .filter(move |&rank| rank != but && self.peers[rank].has_been_good(now_us, self.overlap_us))
     }
 
     pub fn last_good(&self) -> Option<usize> {
@@ -176,15 +185,15 @@ impl Peers {
     }
 
     /// Stops using a node that another outdoes. It may finish what it was sent.
-    pub fn bar(&mut self, now_us: Micros, rank: usize) {
+    pub fn bar(&mut self, now_us: Micros, rank: usize, fault: &'static str) {
         let peer = &mut self.peers[rank];
-        (peer.barred_us, peer.good_since_us) = (Some(now_us), None);
+        (peer.barred_us, peer.good_since_us, peer.fault) = (Some(now_us), None, fault);
         peer.probation.begin(now_us);
     }
 
     /// Stops using a node that delivers nothing.
-    pub fn fail(&mut self, now_us: Micros, rank: usize) {
-        self.bar(now_us, rank);
+    pub fn fail(&mut self, now_us: Micros, rank: usize, fault: &'static str) {
+        self.bar(now_us, rank, fault);
         self.peers[rank].failed = true;
     }
 
@@ -254,8 +263,13 @@ impl Peers {
         }
         if before != self.current() {
             (change.left, change.joined) = (before, self.current());
-            if let Some(left) = before {
-                tracing::info!(%left, joined = change.joined.map(tracing::field::display), "moved");
+            if let Some(left) = self.peers.iter().find(|peer| Some(peer.node) == before) {
+                let why = match left.barred_us {
+                    _ if !left.fit => "it is down, or says that it cannot serve",
+                    Some(_) => left.fault,
+                    None => "a nearer one is well again",
+                };
+                tracing::info!(left = %left.node, joined = change.joined.map(tracing::field::display), why, "moved");
             }
         }
         change

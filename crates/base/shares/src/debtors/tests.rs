@@ -8,7 +8,7 @@ use crate::{Offer, Shares, Terms};
 const START_MS: u64 = 1_800_000_000_000;
 
 fn terms(capacity: u32) -> Terms {
-    Terms { capacity, budgets: Policy::default().budgets, stall_ms: 250 }
+    Terms { capacity, budgets: Policy::default().budgets, stall_ms: 250, flood_leaves_no_room: true }
 }
 
 fn offer(holder: u32, stamp_ms: u64) -> Offer {

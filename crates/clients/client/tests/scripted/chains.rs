@@ -167,7 +167,8 @@ async fn a_cancel_finds_a_refused_link_that_was_sent_again_and_placed() {
 #[tokio::test]
 async fn a_cancel_finds_the_order_before_a_link_that_the_switch_holds_back() {
     for is_refused in [false, true] {
-        let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+        let mut venue = Venue::of(1, 0).await;
+        let (sender, mut peer) = venue.login().await;
         let verdict = if is_refused { refused() } else { Verdict::Ack };
         let arming = Box::pin(sender.cancel_on_disconnect(Duration::from_secs(3_600)));
         assert!(futures_util::poll!(arming).is_pending());

@@ -32,7 +32,8 @@ async fn arm(sender: &Sender, peer: &mut Peer) -> UnixMillis {
 
 #[tokio::test]
 async fn an_order_that_the_switch_would_miss_waits_and_a_cancel_does_not() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
     let at = arm(&sender, &mut peer).await;
     let mut late = Box::pin(sender.submit_under(Key::new(at, 0), quote()));
     assert!(futures_util::poll!(&mut late).is_pending());
@@ -60,14 +61,16 @@ async fn the_switch_is_renewed_until_it_is_disarmed() {
 
 #[tokio::test]
 async fn an_order_is_refused_if_the_switch_cannot_be_set() {
-    let (sender, _peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, _peer) = venue.login().await;
     let (armed, placed) = tokio::join!(biased; sender.cancel_on_disconnect(HOUR), sender.execute(quote()));
     assert_eq!((armed, placed), (Err(Refusal::Unavailable), Err(Failure::Refused(Refusal::Unavailable))));
 }
 
 #[tokio::test]
 async fn renewals_do_not_keep_a_dropped_client_alive() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
     arm(&sender, &mut peer).await;
     drop(sender);
     peer.left().await;
@@ -75,7 +78,8 @@ async fn renewals_do_not_keep_a_dropped_client_alive() {
 
 #[tokio::test]
 async fn a_lasting_refusal_of_the_switch_is_reported_with_its_cause() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
     let why = Refusal::Invalid("no".into());
     let refusing = peer.judge(client::Verdict::Refused(why.clone()));
     assert_eq!(tokio::join!(sender.cancel_on_disconnect(HOUR), refusing).0, Err(why.clone()));
@@ -85,20 +89,22 @@ async fn a_lasting_refusal_of_the_switch_is_reported_with_its_cause() {
 
 #[tokio::test]
 async fn the_switch_holds_back_a_saved_key_and_a_second_logins_order() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
     let at = arm(&sender, &mut peer).await;
-    let twin = sender.client().login(SigningKey::from_bytes(&[1; 32])).await.unwrap();
+    let sibling = sender.client().login(SigningKey::from_bytes(&[1; 32])).await.unwrap();
     let waits = [
         futures_util::poll!(Box::pin(sender.resubmit(Key::new(at, 0), quote()))).is_pending(),
-        futures_util::poll!(Box::pin(twin.submit_under(Key::new(at, 1), quote()))).is_pending(),
-        futures_util::poll!(Box::pin(twin.resubmit(Key::new(at - 1, 0), quote()))).is_pending(),
+        futures_util::poll!(Box::pin(sibling.submit_under(Key::new(at, 1), quote()))).is_pending(),
+        futures_util::poll!(Box::pin(sibling.resubmit(Key::new(at - 1, 0), quote()))).is_pending(),
     ];
     assert_eq!(waits, [true, true, false]);
 }
 
 #[tokio::test]
 async fn a_late_renewal_is_followed_on_time_and_at_both_gateways() {
-    let (sender, mut first, mut second) = crate::second::resting(&mut Venue::new(0).await).await;
+    let mut venue = Venue::new(0).await;
+    let (sender, mut first, mut second) = crate::second::resting(&mut venue).await;
     second.pinged().await;
     let (armed, set) = tokio::join!(sender.cancel_on_disconnect(Duration::from_secs(1)), first.judge(RAN));
     assert_eq!(armed, Ok(()));
@@ -111,7 +117,8 @@ async fn a_late_renewal_is_followed_on_time_and_at_both_gateways() {
 
 #[tokio::test]
 async fn a_renewal_that_came_to_nothing_is_followed_before_its_turn() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let mut venue = Venue::of(1, 0).await;
+    let (sender, mut peer) = venue.login().await;
     let script = async {
         peer.judge(client::Verdict::Expired).await;
         peer.judge(RAN).await;

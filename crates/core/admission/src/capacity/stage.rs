@@ -3,10 +3,13 @@
 //! Its *speed* is what it delivers in a second of being busy. It sets no limit until the [onset](super::onset) of an overload.
 //! The limit is then a tenth below the speed, and by more to work the backlog off by a deadline. While there is no backlog a
 //! higher speed is tried, ever faster, until that meets one or all that is offered fits.
+//!
+//! That tenth, and what throttling itself costs, would go on throttling a load that the stage had just been carrying. So under a
+//! [usual](super::carried) load the limit is lifted as soon as the backlog is short.
 
 use tidewater_types::Micros;
 
-use super::onset::{Onset, PATIENCE_S};
+use super::onset::{LEAST_S, Onset, PATIENCE_S};
 use super::standing::Standing;
 use crate::seconds;
 
@@ -14,11 +17,14 @@ use crate::seconds;
 /// behind for good.
 const MOST_PART: f64 = 0.9;
 /// The least. Quiet holders pass a backlog, so a deep cut would hurt them more than a long one does.
-const LEAST_PART: f64 = 0.4;
-/// The backlog with which an overload begins is to be gone after this long, since shares must be even after two seconds. Any
-/// later one is worked off over the shorter time.
+pub const LEAST_PART: f64 = 0.4;
+/// From this long into an overload, shares must be even and the capacity used. What is left of a backlog would take a part of it.
+const FAIR_S: f64 = 2.0;
+/// So the first backlog is to be gone after this long, and its rest over the shorter time.
 const DRAIN_S: f64 = 1.5;
-const LEAST_DRAIN_S: f64 = 0.4;
+const REST_DRAIN_S: f64 = 0.2;
+/// Any later one is worked off over this time.
+const LATER_DRAIN_S: f64 = 0.4;
 /// The speed is a mean over about this time.
 const MEMORY_S: f64 = 0.5;
 /// After `t` seconds with no backlog, the logarithm of the speed that is tried rises by this times `t` a second.
@@ -47,11 +53,16 @@ pub struct Report {
     pub work_per_s: (f64, f64),
     pub is_throttling: bool,
     pub is_flood: bool,
+    /// The cost a second of what is offered, while that is no more than the venue has carried.
+    pub usual_per_s: Option<f64>,
+    /// A limit has been lifted since it last carried anything.
+    pub is_in_doubt: bool,
 }
 
 pub struct Stage {
     target_s: f64,
     standing: Standing,
+    backlog_s: f64,
     onset: Onset,
     /// How long the backlog has been over the target, and how long under it. One of them is 0.
     behind_s: f64,
@@ -59,6 +70,8 @@ pub struct Stage {
     /// How long nothing at all has waited.
     empty_s: f64,
     unused_s: f64,
+    /// How long the load has been usual, with a short backlog.
+    usual_s: f64,
     speed_per_s: f64,
     /// The busy time that the speed rests on. It fades.
     busy_s: f64,
@@ -66,6 +79,7 @@ pub struct Stage {
     tried_per_s: f64,
     is_limiting: bool,
     limited_s: f64,
+    is_swamped: bool,
 }
 
 impl Stage {
@@ -73,21 +87,34 @@ impl Stage {
         Self {
             target_s: seconds(target_us),
             standing: Standing::new(target_us),
+            backlog_s: 0.0,
             onset: Onset::default(),
             behind_s: 0.0,
             clear_s: 0.0,
             empty_s: 0.0,
             unused_s: 0.0,
+            usual_s: 0.0,
             speed_per_s: 0.0,
             busy_s: 0.0,
             tried_per_s: 0.0,
             is_limiting: false,
             limited_s: 0.0,
+            is_swamped: false,
         }
     }
 
     pub fn is_limiting(&self) -> bool {
         self.is_limiting
+    }
+
+    /// The backlog that stood at the last step.
+    pub fn backlog_s(&self) -> f64 {
+        self.backlog_s
+    }
+
+    /// The speed that its limit goes by.
+    pub fn tried_per_s(&self) -> f64 {
+        self.tried_per_s
     }
 
     /// A speed that has been measured counts for more than this limit, which may have been working a backlog off.
@@ -98,7 +125,8 @@ impl Stage {
         if self.busy_s == 0.0 {
             (self.speed_per_s, self.busy_s) = (per_s / MOST_PART, MEMORY_S / 5.0);
         }
-        (self.is_limiting, self.clear_s, self.empty_s, self.unused_s) = (true, 0.0, 0.0, 0.0);
+        (self.is_limiting, self.clear_s, self.empty_s, self.unused_s, self.usual_s) =
+            (true, 0.0, 0.0, 0.0, 0.0);
     }
 
     pub fn note_seal(&mut self, now_us: Micros) {
@@ -109,6 +137,7 @@ impl Stage {
     pub fn step(&mut self, report: Report) -> Option<f64> {
         let Report { span_s, work_per_s: (_, done_per_s), .. } = report;
         let backlog_s = self.standing.part_s(report.now_us, report.backlog_us);
+        self.backlog_s = backlog_s;
         let excess_s = (backlog_s - self.target_s).max(0.0);
         let is_behind = excess_s > 0.0;
         (self.behind_s, self.clear_s) =
@@ -121,9 +150,14 @@ impl Stage {
 
         let is_used = is_behind || done_per_s > USED_PART * MOST_PART * self.tried_per_s;
         self.unused_s = if is_used { 0.0 } else { self.unused_s + span_s };
-        let is_over = self.clear_s >= PATIENCE_S && !report.is_throttling || self.unused_s >= UNUSED_S;
+        let may_carry = |usual_per_s| !report.is_in_doubt || self.speed_per_s >= usual_per_s;
+        let is_usual = excess_s <= LEAST_S && report.usual_per_s.is_some_and(may_carry);
+        self.usual_s = if is_usual { self.usual_s + span_s } else { 0.0 };
+        let is_over = self.clear_s >= PATIENCE_S && !report.is_throttling
+            || self.usual_s >= PATIENCE_S
+            || self.unused_s >= UNUSED_S;
         self.is_limiting &= !is_over;
-        self.is_limiting |= self.onset.is_due(span_s, excess_s, self.behind_s, report.is_flood);
+        self.is_limiting |= self.onset.is_due(report, excess_s, self.behind_s);
         self.limited_s = if self.is_limiting { self.limited_s + span_s } else { 0.0 };
         if !self.is_limiting {
             return None;
@@ -133,9 +167,19 @@ impl Stage {
                 if report.busy_part.is_none() { BLIND_PROBE_PER_S4 * self.empty_s.powi(3) } else { 0.0 };
             self.tried_per_s *= 1.0 + blind_per_s.max(PROBE_PER_S2 * self.clear_s) * span_s;
         }
-        let least_per_s = MODEST_PER_S / (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
-        self.speed_per_s = self.speed_per_s.max(least_per_s);
-        let part = MOST_PART - excess_s / (DRAIN_S - self.limited_s).max(LEAST_DRAIN_S);
+        let severity = (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
+        self.speed_per_s = self.speed_per_s.max(MODEST_PER_S / severity);
+        // A stage that is slow for other reasons has a backlog at any rate, and delivers only what is admitted. Each cut would then
+        // lower its speed, and call for the next. So a usual load is cut only once, unless a severe backlog outlasts that cut.
+        self.is_swamped = self.limited_s >= FAIR_S && (self.is_swamped || backlog_s > SEVERE_S);
+        let usual_per_s = report.usual_per_s.filter(|_| !self.is_swamped);
+        let least_per_s = MODEST_PER_S.max(LEAST_PART * usual_per_s.unwrap_or(0.0)) / severity;
+        let drain_s = if self.limited_s < FAIR_S {
+            (DRAIN_S - self.limited_s).max(REST_DRAIN_S)
+        } else {
+            LATER_DRAIN_S
+        };
+        let part = MOST_PART - excess_s / drain_s;
         Some((self.tried_per_s * part.max(LEAST_PART)).max(least_per_s))
     }
 

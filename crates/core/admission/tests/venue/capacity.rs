@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewater_admission::{Admission, CapacityFinder, Lateness, Offer};
+use tidewater_admission::{Admission, CapacityFinder, Lateness, Offer, Offers};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Class, HolderId, REPLICAS, SenderId, Shard};
 
@@ -28,6 +28,9 @@ enum Bottleneck {
 struct Venue {
     cluster: Cluster,
     bottleneck: Bottleneck,
+    /// How many times as long the work takes while there is a limit.
+    limited_work: f64,
+    stalled_until_ms: u64,
     finder: CapacityFinder,
     lateness: Lateness,
     queued: f64,
@@ -41,6 +44,8 @@ impl Venue {
         Self {
             cluster: Cluster::new(CONTINENTAL, 2_000_000, loads),
             bottleneck,
+            limited_work: 1.0,
+            stalled_until_ms: 0,
             finder: CapacityFinder::new(PACE_US),
             lateness: Lateness::new(PACE_US),
             queued: 0.0,
@@ -64,11 +69,14 @@ impl Venue {
                 ((self.cluster.ran - before.0) as f64, (self.cluster.judged - before.1) as f64);
             let work =
                 if let Bottleneck::Workers = self.bottleneck { (admitted + judged) / 2.0 } else { admitted };
-            let served = (self.queued + work).min(per_s * step_s);
+            let per_s = if self.committed().is_some() { per_s / self.limited_work } else { per_s };
+            let is_stalled = self.cluster.now_ms <= self.stalled_until_ms;
+            let served = if is_stalled { 0.0 } else { (self.queued + work).min(per_s * step_s) };
             self.queued += work - served;
             let done_per_s = served / step_s * if work > 0.0 { admitted / work } else { 1.0 };
             self.done_per_s += (done_per_s - self.done_per_s) * step_s / 0.1;
-            self.busy_part += (served / (per_s * step_s) - self.busy_part) * step_s / 0.1;
+            let busy_part = if is_stalled { 1.0 } else { served / (per_s * step_s) };
+            self.busy_part += (busy_part - self.busy_part) * step_s / 0.1;
 
             let (now_us, wait_us) = (self.cluster.now_ms * 1_000, (self.queued / per_s * 1e6) as u64);
             let backlog_us = match self.bottleneck {
@@ -89,9 +97,11 @@ impl Venue {
                 Bottleneck::Host(_) => (backlog_us, 0, 1.0),
             };
             let done_per_s = self.done_per_s as u32;
+            let offers = self.cluster.offers.into_iter().reduce(Offers::and);
             let load = tidewater_admission::Load {
                 backlog_us,
                 workers_us,
+                offers,
                 done_per_s,
                 busy_part,
                 committed_per_s: self.figures[0],
@@ -103,6 +113,16 @@ impl Venue {
             longest_s = longest_s.max(self.queued / per_s);
         }
         longest_s
+    }
+
+    /// Runs nothing until `end_ms`. The queue then seems to be what it would take at this speed.
+    fn stall(&mut self, per_s: f64, end_ms: u64) {
+        self.stalled_until_ms = end_ms;
+        self.run(per_s, end_ms);
+    }
+
+    fn throttled_in(&self, span_ms: Range<u32>) -> usize {
+        self.cluster.record.copies(MAKERS, Class::Make, span_ms).filter(|copy| !copy.admitted).count()
     }
 
     /// Asserts that the venue holds its backlog and uses its machines from now until `end_ms`.
@@ -154,6 +174,70 @@ fn a_brief_backlog_in_a_signal_throttles_nobody() {
     }
 }
 
+/// `workloads/peak-hour.toml`, at half of its rate. The executors are 85% busy, and a fifth slower while there is a limit.
+fn at_the_peak(others: impl IntoIterator<Item = Load>) -> Venue {
+    let loads = [Load::new(MAKERS, 376_000.0, MAKING).skew(0.5)].into_iter().chain(others);
+    let mut venue =
+        Venue { limited_work: 1.25, ..Venue::new(Bottleneck::Executors, &with_bystanders(loads)) };
+    venue.run(PEAK_SPEED, 4_000);
+    venue
+}
+
+const PEAK_SPEED: f64 = 470_000.0;
+
+#[test]
+fn a_stall_under_a_load_that_was_being_carried_throttles_nobody() {
+    for stall_ms in [250, 450] {
+        let mut venue = at_the_peak([]);
+        venue.stall(PEAK_SPEED, 4_000 + stall_ms);
+        venue.run(PEAK_SPEED, 7_500);
+        assert_eq!(venue.cluster.record.throttled(), 0, "after {stall_ms} ms");
+        assert!(venue.run(PEAK_SPEED, 8_000) < 0.01);
+    }
+}
+
+#[test]
+fn the_full_rate_is_back_within_two_seconds_of_a_long_stall() {
+    for end_ms in [5_000, 7_000] {
+        let mut venue = at_the_peak([]);
+        venue.stall(PEAK_SPEED, end_ms);
+        assert!(venue.run(PEAK_SPEED, end_ms + 4_000) < 1.5);
+        let end_ms = end_ms as u32;
+        assert!(venue.throttled_in(4_000..end_ms + 2_000) > 0);
+        assert_eq!(venue.throttled_in(end_ms + 2_000..end_ms + 4_000), 0, "after {end_ms} ms");
+    }
+}
+
+#[test]
+fn the_full_rate_is_back_within_a_second_of_a_flood() {
+    let mut venue = at_the_peak([Load::new(60..100, 600_000.0, MAKING).during(4_000..7_000)]);
+    assert!(venue.run(PEAK_SPEED, 10_000) < 0.75);
+    assert!(venue.throttled_in(6_000..7_000) > 0);
+    assert_eq!(venue.throttled_in(8_000..10_000), 0);
+}
+
+#[test]
+fn a_load_that_is_only_a_little_more_than_was_carried_settles_too() {
+    let mut venue = Venue {
+        limited_work: 1.0,
+        ..at_the_peak([Load::new(60..100, 50_000.0, MAKING).during(4_000..20_000)])
+    };
+    assert!(venue.run(410_000.0, 16_000) < 0.6);
+    venue.assert_settled(410_000.0, 20_000);
+}
+
+#[test]
+fn machines_that_stay_slower_get_the_old_load_only_once_more() {
+    for per_s in [250_000.0, 130_000.0] {
+        let mut venue = Venue { limited_work: 1.0, ..at_the_peak([]) };
+        let longest_s = venue.run(per_s, 16_000);
+        assert!(longest_s < 1.5, "the backlog reached {longest_s} s at {per_s} a second");
+        venue.assert_settled(per_s, 18_000);
+        venue.run(PEAK_SPEED, 21_000);
+        assert_eq!(venue.throttled_in(20_000..21_000), 0, "after {per_s} a second");
+    }
+}
+
 #[test]
 fn one_stall_does_not_make_a_worker_seem_full() {
     let mut lateness = Lateness::new(PACE_US);
@@ -190,6 +274,7 @@ fn step(finder: &mut CapacityFinder, span_ms: Range<u64>, load: tidewater_admiss
 const THROTTLING: tidewater_admission::Load = tidewater_admission::Load {
     backlog_us: 0,
     workers_us: 0,
+    offers: None,
     done_per_s: 500_000,
     busy_part: 1.0,
     committed_per_s: None,
@@ -318,6 +403,55 @@ fn executors_that_stall_now_and_then_keep_their_capacity() {
             done_per_s = finder.step(1_000 * ms, load).unwrap_or(u32::MAX).min(1_000_000);
         }
         assert!(done_per_s >= 900_000, "stalls of {stall_ms} ms took the capacity to {done_per_s}");
+    }
+}
+
+/// In `workloads/peak-hour.toml` the disk can be slow for seconds, mostly with snapshots and the archive.
+#[test]
+fn a_backlog_that_no_cut_shortens_gets_one_cut_and_is_then_forgotten() {
+    let (mut finder, mut committed_per_s) = (CapacityFinder::new(PACE_US), None);
+    for ms in 0..14_000 {
+        let done_per_s = committed_per_s.unwrap_or(u32::MAX).min(800_000);
+        let load = tidewater_admission::Load {
+            backlog_us: 0,
+            workers_us: if (5_000..13_000).contains(&ms) { 275_000 } else { 0 },
+            offers: Some(Offers { per_s: 800_000, crowd: 0 }),
+            done_per_s,
+            busy_part: f64::from(done_per_s) / 1e6,
+            committed_per_s,
+            is_throttling: done_per_s < 800_000,
+        };
+        committed_per_s = finder.step(1_000 * ms, load);
+        let least_per_s = if (7_500..13_500).contains(&ms) { 300_000 } else { 800_000 };
+        assert!(done_per_s >= least_per_s, "{done_per_s} a second after {ms} ms");
+    }
+}
+
+/// `workloads/peak-hour.toml` after a region's loss, with the costs that its executors showed. Quiet holders send 155,000 a second,
+/// which no capacity refuses. Once the level is low, the engine keeps a debt for each of them.
+#[test]
+fn a_cut_stops_short_of_a_crowd_that_it_could_not_refuse() {
+    const QUIET_PER_S: f64 = 155_000.0;
+    let (mut finder, mut committed_per_s, mut backlog_s) = (CapacityFinder::new(PACE_US), None, 0.0_f64);
+    for ms in 0..16_000 {
+        let capacity_per_s = f64::from(committed_per_s.unwrap_or(u32::MAX));
+        let admitted_per_s = capacity_per_s.clamp(QUIET_PER_S, 800_000.0);
+        let quiet_s = if capacity_per_s < 1.1 * QUIET_PER_S { 7e-6 } else { 3e-6 };
+        let work = QUIET_PER_S * quiet_s + (admitted_per_s - QUIET_PER_S) * 0.5e-6;
+        let is_stalled = (5_000..7_000).contains(&ms);
+        backlog_s = (backlog_s + (work - f64::from(!is_stalled)) / 1e3).max(0.0);
+        let busy_part = if backlog_s > 0.0 { 1.0 } else { work };
+        let load = tidewater_admission::Load {
+            backlog_us: (backlog_s * 1e6) as u64,
+            workers_us: 0,
+            offers: Some(Offers { per_s: 800_000, crowd: 62_000 + (ms % 400 * 130) as u32 }),
+            done_per_s: if is_stalled { 0 } else { (admitted_per_s * busy_part / work) as u32 },
+            busy_part,
+            committed_per_s,
+            is_throttling: admitted_per_s < 800_000.0,
+        };
+        committed_per_s = finder.step(1_000 * ms, load);
+        assert!(ms < 11_000 || committed_per_s.is_none(), "{committed_per_s:?} a second after {ms} ms");
     }
 }
 

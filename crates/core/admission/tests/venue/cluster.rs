@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_admission::{Admission, Admitted, Offer, Shedder, Twin};
+use tidewater_admission::{Admission, Admitted, Duplicate, Offer, Offers, Shedder};
 use tidewater_types::peer::{Ration, Refused, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
@@ -30,7 +30,7 @@ pub type Worker = (ReplicaId, Shard);
 
 enum Note {
     Usage(ReplicaId, Bytes),
-    Twin(ReplicaId, Twin),
+    Duplicate(ReplicaId, Duplicate),
     Demand(Shard, Bytes),
     /// With whether the worker passed that copy itself.
     Refused(Refused, bool),
@@ -78,6 +78,8 @@ pub struct Cluster {
     pub ordered: u64,
     pub ran: u64,
     pub record: Record,
+    /// By shard, as the first replica's primary is told.
+    pub offers: [Offers; SHARDS as usize],
 }
 
 /// Runs `loads` on every topology, checks the promises and hands each record to `inspect`.
@@ -133,6 +135,7 @@ impl Cluster {
             ordered: 0,
             ran: 0,
             record: Record::default(),
+            offers: Default::default(),
         };
         cluster.set_policy(Policy { capacity, ..Policy::default() });
         cluster
@@ -214,7 +217,7 @@ impl Cluster {
             let worker = self.workers.get_mut(&to).unwrap();
             match note {
                 Note::Usage(from, bytes) => worker.apply_usage(now_us, from, &bytes),
-                Note::Twin(from, twin) => worker.note_twin(from, twin),
+                Note::Duplicate(from, duplicate) => worker.note_duplicate(from, duplicate),
                 Note::Refused(refused, is_own) => worker.note_refused(now_us, &refused, is_own),
                 Note::Demand(from, bytes) => worker.apply_demand(now_us, from, &bytes),
             }
@@ -271,7 +274,7 @@ impl Cluster {
             let mut batches = Vec::from_iter(passed.iter().map(|&(author, _)| (way_ms(author.0), author)));
             batches.sort();
             for &(way_ms, (from, shard)) in batches.iter().skip(1) {
-                let twin = Twin {
+                let duplicate = Duplicate {
                     sender: offer.sender,
                     class: offer.class,
                     cost: offer.cost,
@@ -280,7 +283,7 @@ impl Cluster {
                 self.notes
                     .entry(self.now_ms + way_ms)
                     .or_default()
-                    .push(((reader, shard), Note::Twin(from, twin)));
+                    .push(((reader, shard), Note::Duplicate(from, duplicate)));
             }
         }
         let first = passed.first().map(|&(to, lane)| (to, self.engine.entry(self.now_ms, offer, lane)));
@@ -324,6 +327,9 @@ impl Cluster {
                 self.throttles.push_back((arrives_ms, from, Answer::Ration(worker.count_shed(now_us, shed))))
             });
             if let Some(bytes) = worker.tick(now_us) {
+                if replica == ReplicaId(0) {
+                    self.offers[usize::from(shard.0)] = Offers::of_shard(&bytes).unwrap();
+                }
                 let sibling = (replica, Shard(1 - shard.0));
                 self.notes.entry(self.now_ms + 1).or_default().push((sibling, Note::Demand(shard, bytes)));
             }

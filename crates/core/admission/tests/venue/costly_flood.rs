@@ -139,3 +139,39 @@ fn cancels_and_exits_that_cost_hundreds_get_the_same_share_as_plain_ones() {
         assert!(got.iter().all(|it| (18_000..=22_000).contains(it)), "{class:?} at {cost}: {got:?}");
     }
 }
+
+/// `workloads/cheat-orders.toml`. Its flooders' takes meet their own quotes, so a few cost tens. What is left of the flood after the
+/// workers is then little more than the capacity, and the ledger must not conclude that there is room.
+#[test]
+fn a_flood_of_quotes_and_of_takes_that_are_seldom_costly_keeps_to_the_capacity() {
+    const CAPACITY: u32 = 60_000;
+    for (block_ms, run_ms) in [(12, 15), (50, 30)] {
+        let quiet = Load::new(100..10_100, 12_000.0, [0.0, 46.0, 50.0, 4.0]).skew(0.5);
+        let mut cluster = Cluster::new(CONTINENTAL, CAPACITY, &[quiet, Load::new(20..40, 360_000.0, QUOTES)]);
+        let (mut queue, mut got, mut runs) = (VecDeque::new(), vec![0; 6_000], 0_u32);
+        for ms in 0..got.len() {
+            cluster.run_until(ms as u64);
+            for holder in (20..40).chain(20..40).map(HolderId) {
+                let offer = Offer::new(holder, SenderId(holder.0), Class::Take, 1);
+                let to = (ReplicaId((holder.0 % 7) as u8), holder.shard(2));
+                queue.extend(cluster.admit(to, offer).then_some((ms, offer)));
+            }
+            if ms % block_ms == 0 {
+                cluster.engine.seal();
+                while let Some((sent_ms, offer)) = queue.pop_front_if(|(sent_ms, _)| *sent_ms + run_ms <= ms)
+                {
+                    runs += 1;
+                    let draw = runs.wrapping_mul(0x9e37_79b9) >> 16;
+                    let extra = if draw % 16 == 0 { 8 << (draw / 16 % 4) } else { 0 };
+                    got[sent_ms] += 1 + cluster.engine.run_take(sent_ms as u64, offer, extra);
+                }
+            }
+        }
+        for from_ms in (2_000..3_900).step_by(100) {
+            let others_per_s = cluster.record.venue_admitted_per_s(from_ms..from_ms + 2_000);
+            let takes: u32 = got[from_ms as usize..][..2_000].iter().sum();
+            let used = (others_per_s + f64::from(takes) / 2.0) / f64::from(CAPACITY);
+            assert!((0.97..=1.03).contains(&used), "{used:.3} of the capacity, with blocks of {block_ms} ms");
+        }
+    }
+}

@@ -26,7 +26,12 @@ impl Engine {
         let capacity = self.policy.capacity.min(self.working_per_s.unwrap_or(u32::MAX));
         self.shares.advance(
             EPOCH_MS + now_ms,
-            Terms { capacity, budgets: self.policy.budgets, stall_ms: self.stall_ms },
+            Terms {
+                capacity,
+                budgets: self.policy.budgets,
+                stall_ms: self.stall_ms,
+                flood_leaves_no_room: true,
+            },
         );
     }
 

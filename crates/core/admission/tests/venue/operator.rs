@@ -108,18 +108,16 @@ fn the_operators_cancels_and_exits_are_never_throttled() {
 #[test]
 fn a_copy_that_two_workers_refuse_is_shown_once() {
     let mut cluster = Cluster::new(CONTINENTAL, 1_000, &[]);
-    let (holder, mut shown) = (HolderId(2), (0.0, 0.0));
+    let (holder, mut shown) = (HolderId(2), 0.0);
     for (worker, is_repeat) in cluster.workers.values_mut().zip([false, true]) {
         worker.set_restrictions(&[(holder, 0)]);
         worker.admit(0, Offer { is_repeat, ..Offer::new(holder, SenderId(2), Class::Take, 1) }).unwrap_err();
         let mut status = Status::default();
         worker.report(1_000_000, &mut status);
-        shown.0 += status.holders.iter().map(|load| load.throttled_per_s).sum::<f64>();
+        shown += status.holders.iter().map(|load| load.throttled_per_s).sum::<f64>();
         assert_eq!(status.holders[0].refused_last_second, Some(u32::from(!is_repeat)));
-        let totals = status.metrics.iter().filter(|it| it.name == "admission_throttled_total");
-        shown.1 += totals.map(|it| it.value).sum::<f64>();
     }
-    assert_eq!(shown, (1.0, 1.0));
+    assert_eq!(shown, 1.0);
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl Archivist {
                 assert!(header.height > self.newest.height, "an executor never goes back");
                 (self.newest, history.forks, history.loaded_fates_end) = (header, forks, retired_until);
                 (self.download, self.conditions.needs_snapshot) = (None, None);
+                self.indexers.iter_mut().for_each(|indexers| indexers.note_block(&header));
                 history.note_loss();
                 history.flush(disk);
                 self.events.push(Event::Holds(history.archive().numbers()));

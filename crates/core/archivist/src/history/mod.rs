@@ -218,7 +218,7 @@ impl History {
         self.archive().any_header(number).ok().flatten()
     }
 
-    /// Queues the input that is only in memory. This must come before each snapshot, on the same `disk`.
+    /// Queues the input that is only in memory. This must come before each snapshot, which waits for `disk`.
     pub fn flush(&mut self, disk: &mut dyn Disk) {
         self.writer.cut(disk, &self.local.sound);
     }

@@ -11,7 +11,7 @@ use tidewater_types::Micros;
 use tidewater_types::disk::{Disk, Ticket};
 
 pub struct Tail {
-    /// Of its own, since a snapshot may take seconds to write.
+    /// Of its own, since the pieces may be seconds behind.
     pub queue: Box<dyn Disk>,
     /// In no file yet, each with the time at which its first block came.
     unsaved: VecDeque<(Micros, Input)>,

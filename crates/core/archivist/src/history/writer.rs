@@ -1,6 +1,6 @@
 //! Moves sealed blocks into the archive, in two steps.
 //!
-//! **Input** shares the snapshots' queue, and all of it is queued before each snapshot. So a snapshot that is on
+//! **Input** is all queued when a snapshot is taken, and that waits for it. So a snapshot that is on
 //! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived. Until
 //! its piece is there, it is also in the [`Tail`].
 //!
@@ -50,7 +50,7 @@ pub struct Writer {
     /// The input of `open`: the stretches that the tail has been given, and the rest with the time of its first block.
     stretches: Vec<Input>,
     newest: Option<(Micros, Vec<Arc<Replay>>)>,
-    /// Each waits for that ticket of the snapshots' queue.
+    /// Each waits for that ticket of the input's queue.
     writing_input: VecDeque<(Ticket, Run)>,
     /// Their input is on the disk, and the rest waits for its turn.
     deferred: VecDeque<Run>,

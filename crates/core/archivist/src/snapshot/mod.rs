@@ -1,8 +1,8 @@
 //! The snapshots on this node's disk, and which to keep.
 //!
-//! A snapshot is the whole state at a seal. The executor captures it between two blocks, and the disk's thread
-//! encodes it and syncs it in small pieces. The primary hears of it only when it is on disk, because anchors and
-//! batches are deleted on the strength of it.
+//! A snapshot is the whole state at a seal. The executor captures it between two blocks. Once the archive has the input
+//! of its blocks, a thread of its own encodes and writes it, since that may take seconds and later blocks must not pile up
+//! behind it. The primary hears of it only when it is on disk, because anchors and batches are deleted on the strength of it.
 //!
 //! A node that is asked for a snapshot takes a new one, so that little remains to be run, or sends its
 //! stored one if no blocks are being made. It sends at most 375 MB/s. The other checks the whole file before
@@ -21,7 +21,7 @@ use tidewater_rules::AnyEngine;
 use tidewater_runner::Runner;
 use tidewater_types::Micros;
 use tidewater_types::dag::Anchor;
-use tidewater_types::disk::{Disk, Ticket};
+use tidewater_types::disk::{Disk, Producer, Ticket};
 use tidewater_types::venue::Genesis;
 
 pub use self::download::Download;
@@ -60,6 +60,7 @@ impl Origin {
 }
 
 struct Writing {
+    /// Of the input's queue while it waits, and then of the snapshots' own.
     ticket: Ticket,
     name: Name,
     length: Arc<OnceLock<u64>>,
@@ -67,6 +68,7 @@ struct Writing {
 
 pub struct Snapshots {
     pub origin: Origin,
+    pub queue: Box<dyn Disk>,
     /// Each with its length.
     stored: BTreeMap<Name, u64>,
     /// Found damaged at the start. Each file stays until a snapshot that is as new has been stored.
@@ -75,6 +77,7 @@ pub struct Snapshots {
     unread: (VecDeque<Name>, Micros),
     /// When the newest was stored, if in this run.
     stored_us: Option<Micros>,
+    waiting: VecDeque<(Writing, Producer)>,
     writing: VecDeque<Writing>,
     /// How many have been stored in this run.
     pub stored_total: u64,
@@ -90,10 +93,12 @@ impl Snapshots {
     ) -> io::Result<(Self, Runner)> {
         let mut snapshots = Self {
             origin: Origin { genesis: genesis.clone(), shards },
+            queue: disk.second_queue(),
             stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
             damaged: Vec::new(),
             unread: Default::default(),
             stored_us: None,
+            waiting: VecDeque::new(),
             writing: VecDeque::new(),
             stored_total: 0,
         };
@@ -156,46 +161,58 @@ impl Snapshots {
     }
 
     pub fn is_writing(&self) -> bool {
-        !self.writing.is_empty()
+        self.coming().next().is_some()
     }
 
-    /// Stores the snapshot at `anchor` that `write` makes. It returns the file's length.
+    /// Those that are on their way to the disk.
+    fn coming(&self) -> impl Iterator<Item = Name> {
+        self.writing.iter().chain(self.waiting.iter().map(|(next, _)| next)).map(|it| it.name)
+    }
+
+    /// Stores the snapshot at `anchor` that `write` makes, after all that is queued on `input`. `write` returns the file's length.
     pub fn store(
         &mut self,
-        disk: &mut dyn Disk,
+        input: &mut dyn Disk,
         anchor: &Anchor,
         write: impl FnOnce(&mut dyn Write) -> io::Result<u64> + Send + 'static,
     ) {
         let (name, length) = (Name::of(anchor), Arc::new(OnceLock::new()));
         let written = length.clone();
         let producer = move |output: &mut dyn Write| write(output).map(|bytes| _ = written.set(bytes));
-        self.writing.push_back(Writing { ticket: disk.put(&name.file(), Box::new(producer)), name, length });
+        // An empty task, so that there is a ticket to wait for.
+        self.waiting
+            .push_back((Writing { ticket: input.run(Box::new(|| {})), name, length }, Box::new(producer)));
     }
 
-    /// Notes finished writes. Only then do older snapshots go.
-    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, history: &History, now_us: Micros) {
+    /// Starts the writes whose `input` has completed, and notes finished ones. Only then do older snapshots go.
+    pub fn settle(&mut self, input: Ticket, history: &History, now_us: Micros) -> io::Result<()> {
+        while let Some((next, producer)) = self.waiting.pop_front_if(|(next, _)| next.ticket <= input) {
+            self.writing.push_back(Writing { ticket: self.queue.put(&next.name.file(), producer), ..next });
+        }
+        let completed = self.queue.completed()?;
         while let Some(done) = self.writing.pop_front_if(|writing| writing.ticket <= completed) {
             self.stored.insert(done.name, *done.length.get().expect("a finished write has a length"));
             (self.stored_us, self.stored_total) = (Some(now_us), self.stored_total + 1);
             for name in self.damaged.extract_if(.., |name| *name <= done.name) {
                 if !self.stored.contains_key(&name) {
-                    disk.remove(&name.file());
+                    self.queue.remove(&name.file());
                 }
             }
-            self.prune(disk, history);
+            self.prune(history);
         }
         // Beside a later first block, the genesis would say that blocks are missing.
         if history.has_shed(1)
             && self.stored.len() > 2
             && self.stored.keys().next().is_some_and(|name| name.height.0 == 0)
         {
-            self.prune(disk, history);
+            self.prune(history);
         }
+        Ok(())
     }
 
     /// Keeps the newest two, and the older ones that a replay needs: to reach any block within
     /// [`KEEP_EVERY_BLOCKS`], and to reach missing records at once.
-    fn prune(&mut self, disk: &mut dyn Disk, history: &History) {
+    fn prune(&mut self, history: &History) {
         let (names, catalog) = (self.names(), history.catalog());
         let next_block = |name: &Name| name.height.number() + 1;
         let mut kept: Option<u64> = None;
@@ -210,7 +227,7 @@ impl Snapshots {
             if is_needed && !history.has_shed(first) {
                 kept = Some(first);
             } else {
-                disk.remove(&pair[0].file());
+                self.queue.remove(&pair[0].file());
                 self.stored.remove(&pair[0]);
             }
         }

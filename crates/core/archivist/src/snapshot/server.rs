@@ -43,7 +43,7 @@ impl SnapshotServer {
     ) -> bool {
         let now_us = context.now_us;
         let within = |time: Option<Micros>, span_us| time.is_some_and(|time| now_us < time + span_us);
-        let is_writing = snapshots.writing.iter().any(|writing| writing.name.index >= covering);
+        let is_writing = snapshots.coming().any(|name| name.index >= covering);
         let expects_more = is_writing || !is_stalled;
         let offer = match snapshots.newest().filter(|(name, _)| name.index >= covering) {
             Some((name, length)) if within(snapshots.stored_us, FRESH_US) || !expects_more => {

@@ -124,7 +124,7 @@ fn a_replica_that_has_not_caught_up_gives_no_receipt_that_counts() {
 }
 
 #[test]
-fn cancels_may_run_ahead_of_their_certificate_and_orders_may_not() {
+fn before_rules_6_cancels_may_run_ahead_of_their_certificate_and_orders_may_not() {
     check(
         "
         ms | 1                       | 2
@@ -136,6 +136,23 @@ fn cancels_may_run_ahead_of_their_certificate_and_orders_may_not() {
         f  |                         |
         g  |                         |
         => | c3                      | o3
+        ",
+    );
+}
+
+#[test]
+fn from_rules_6_orders_may_run_ahead_too_unless_the_leader_is_strict_and_are_never_held_back() {
+    check(
+        "
+        ms | 1                     | 2  | 3                  | 4
+        a  | finalized o3 wants-o3 | o4 | strict o6 wants-o6 |
+        b  | o3                    | o4 | o6                 |
+        c  |                       | o4 | o6                 |
+        d  |                       | o4 |                    | o6
+        e  |                       |    |                    |
+        f  |                       |    |                    |
+        g  |                       |    |                    |
+        => | o3                    | o4 |                    | o6
         ",
     );
 }

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `-` | The anchor does not link to this replica |
 //! | `c3`, `h3`, `o3` | A receipt for batch 3 of the cancels, heavy cancels or orders of `b`'s worker |
-//! | `wants-c3`, `wants-h3` | The leader would take that lane so far |
+//! | `wants-c3`, `wants-h3`, `wants-o3` | The leader would take that lane so far |
 //! | `mark3`, `time3`, `stamp3` | Its worker's watermark: the mark, the time, and the latest stamp under the mark |
 //! | `after-o3`, `after-h3` | That watermark holds only once this batch of its worker is ordered |
 //! | `worker2`, `run2` | A new incarnation of its worker, or of its primary. A worker of 0 is down |
@@ -18,6 +18,7 @@
 //! | `overloaded` | In `a`'s row: this anchor's seal may pass the heavy lanes |
 //! | `strikes3` | In `a`'s row: it would strike out the last three replicas |
 //! | `old-rules` | In `a`'s row, as a term begins: its leader has rules 3 |
+//! | `finalized` | Anywhere: the venue has rules 6 |
 
 use std::sync::Arc;
 
@@ -106,6 +107,8 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
     let (mut parent, mut term, mut sequencer) = (root(), root().id.term, None);
     if drawing.contains("old-rules") {
         parent.rules = Rules::V3;
+    } else if drawing.contains("finalized") {
+        parent.rules = Rules::V6;
     }
     let mut pens: Vec<Pen> = ReplicaId::all().map(Pen::new).collect();
     let (mut stored, mut changes) = (Vec::new(), Vec::new());
@@ -141,8 +144,8 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
             passes_heavy: own_cell.contains("overloaded"),
             ..CONSTANTS
         };
-        let mut cancels = parent.cut.clone();
-        cancels.0[B].tips = pens[0].wants;
+        let mut wanted = parent.cut.clone();
+        wanted.0[B].tips = pens[0].wants;
         let choices = Choices {
             strikes: (REPLICAS - std::mem::take(&mut pens[0].strikes)..REPLICAS).collect(),
             time,
@@ -153,10 +156,10 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
             clock: Default::default(),
             shards: Shards::of(&parent),
             stage: RulesStage::of(&parent),
-            cancels: &cancels,
+            wanted: &wanted,
         };
         let before = is_first.then(|| sequencer.clone());
-        let anchor = sequencer.next(&parent, &history, &own, &linked, choices);
+        let (anchor, _) = sequencer.next(&parent, &history, &own, &linked, choices);
         changes.push(describe(&parent, &anchor));
         own.anchor = Some(Box::new(anchor.clone()));
         if parent.cut.0[B].incarnation != anchor.cut.0[B].incarnation {
@@ -263,7 +266,7 @@ impl Pen {
             "active" => vertex.standing = Standing::Active,
             "low" => vertex.disk_low = true,
             "behind" | "current" => self.is_behind = name == "behind",
-            "overloaded" | "old-rules" => {}
+            "overloaded" | "old-rules" | "finalized" => {}
             "strikes" => self.strikes = number as usize,
             "strict" => self.is_strict = true,
             "cold" | "new-term" => {}

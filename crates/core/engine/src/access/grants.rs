@@ -4,11 +4,14 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::grants::{Breach, LossLimit, MAX_LOSS_LIMITS};
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
-use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
+use tidewater_types::{AccountId, HolderId, Key, MarketId, Money, Rejection, SenderId, UnixMillis};
 
+use super::losses::Losses;
+use super::totals::Totals;
 use crate::clock::{KEY_LEAD_MS, Timers};
 use crate::limits::{MAX_GRANTS_PER_OWNER, MAX_SUPERVISORS};
 use crate::store::{Bits, Keyed, Ordered, Row, Table, prefetch};
@@ -21,13 +24,38 @@ pub struct GrantTerms {
     /// The holder of the account's owner, in whose turn it is ended.
     pub grantor: HolderId,
     pub limits: Option<Box<Limits>>,
-    /// The agent cannot trade, but may cancel any order on the account, and revoke its other agents.
-    pub supervises: bool,
+    pub role: Role,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// As rules 5 make them. The agent may set leverage.
+    Trader,
+    /// The agent cannot trade, but may cancel any order on the account, close its positions and revoke its other agents.
+    Supervisor,
+    /// Any loss limit of its own is among the [`Losses`].
+    Delegate { may_set_leverage: bool, max_total_value: Option<Box<Money>> },
 }
 
 impl GrantTerms {
+    pub fn supervises(&self) -> bool {
+        matches!(self.role, Role::Supervisor)
+    }
+
+    pub fn may_set_leverage(&self) -> bool {
+        matches!(self.role, Role::Trader | Role::Delegate { may_set_leverage: true, .. })
+    }
+
+    pub fn max_total_value(&self) -> Option<Money> {
+        if let Role::Delegate { max_total_value, .. } = &self.role {
+            max_total_value.as_deref().copied()
+        } else {
+            None
+        }
+    }
+
     pub fn covers(&self, market: MarketId) -> bool {
-        !self.supervises && (self.markets.is_empty() || self.markets.binary_search(&market).is_ok())
+        !self.supervises() && (self.markets.is_empty() || self.markets.binary_search(&market).is_ok())
     }
 }
 
@@ -59,11 +87,15 @@ pub struct Grants {
     pub table: Table<Grant>,
     /// Owners and agents whose row has been dropped, by the latest deadline that an order under it can have. Rules 4 have none.
     pub former: Ordered<(UnixMillis, SenderId, SenderId)>,
+    pub(super) losses: Losses,
+    pub(super) totals: Totals,
     expiries: Timers<(AccountId, SenderId)>,
     /// Rows without terms, by the deadline of their latest key.
     ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
+    /// Both ways round.
     in_force: BTreeSet<(AccountId, SenderId)>,
-    /// Those of supervisors, both ways round.
+    held: BTreeSet<(SenderId, AccountId)>,
+    /// Those of supervisors, likewise.
     supervisors: BTreeSet<(AccountId, SenderId)>,
     supervised: BTreeSet<(SenderId, AccountId)>,
     /// How many are in force, by owner.
@@ -72,13 +104,13 @@ pub struct Grants {
     agents: BTreeMap<(SenderId, SenderId), u32>,
     /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
     owners: Bits,
-    /// By account: one agent whose listed grant covers every market and has no limits, or the operator for none.
+    /// By account: one agent whose listed grant covers every market, has no limits and is not breached, or the operator for none.
     unrestricted: Vec<SenderId>,
 }
 
 impl Grants {
     pub fn restore(read: &mut Self, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
-        let mut grants = Self::default();
+        let mut grants = Self { losses: Losses::restore(&read.losses), ..Self::default() };
         read.former.derive();
         read.former.iter().for_each(|&(until, owner, agent)| grants.keep_former(until, owner, agent));
         read.table
@@ -92,7 +124,17 @@ impl Grants {
         self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))
     }
 
-    /// If so, the grant is in force, covers every market and has no limits. It reads no row.
+    #[inline(always)]
+    pub fn losses(&self) -> &Losses {
+        &self.losses
+    }
+
+    #[inline(always)]
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    /// If so, the grant is in force, covers every market, has no limits and is not breached. It may have a budget. This reads no row.
     #[inline(always)]
     pub fn is_surely_unrestricted(&self, account: AccountId, agent: SenderId) -> bool {
         self.unrestricted.get(account.0 as usize) == Some(&agent)
@@ -103,6 +145,7 @@ impl Grants {
     #[inline(always)]
     pub fn prefetch_unrestricted(&self, account: AccountId) {
         prefetch(self.unrestricted.as_ptr().wrapping_add(account.0 as usize));
+        self.totals.prefetch(account);
     }
 
     /// Whether the grant has expired, and its orders wait for their turn to be removed.
@@ -160,36 +203,88 @@ impl Grants {
         agents.filter_map(|&(account, agent)| self.view(account, agent))
     }
 
+    /// Those in force on an account, in order of agent.
+    pub fn on(
+        &self,
+        account: AccountId,
+        after: Option<SenderId>,
+    ) -> impl Iterator<Item = (AccountId, SenderId)> {
+        let later = self.in_force.range((account, after.unwrap_or_default())..=(account, SenderId(u32::MAX)));
+        later.copied().filter(move |&(_, agent)| Some(agent) > after && !self.is_overdue(account, agent))
+    }
+
+    /// Those in force that an agent holds, in order of account.
+    pub fn held_by(
+        &self,
+        agent: SenderId,
+        after: Option<AccountId>,
+    ) -> impl Iterator<Item = (AccountId, SenderId)> {
+        let later = self.held.range((agent, after.unwrap_or_default())..=(agent, AccountId(u32::MAX)));
+        let ids = later.map(|&(agent, account)| (account, agent));
+        ids.filter(move |&(account, _)| Some(account) > after && !self.is_overdue(account, agent))
+    }
+
     pub fn view(&self, account: AccountId, agent: SenderId) -> Option<GrantView> {
         let GrantTerms { markets, expires, .. } = self.terms(account, agent)?.clone();
         Some(GrantView { agent, markets, expires })
     }
 
+    /// A loss limit comes with the account's equity and the time.
     pub fn grant(
         &mut self,
         owner: SenderId,
-        account: AccountId,
-        agent: SenderId,
+        id @ (account, agent): (AccountId, SenderId),
         key: Key,
         terms: GrantTerms,
+        loss: Option<(LossLimit, i128, UnixMillis)>,
     ) -> Result<(), Rejection> {
         if self.table.by_id((account, agent)).is_some_and(|grant| key < grant.latest) {
             return Err(Rejection::Superseded);
         }
         let is_full = self.counts.get(&owner).is_some_and(|&count| count >= MAX_GRANTS_PER_OWNER);
         let others = || self.supervisors(account).filter(|&it| it != agent).count();
-        if is_full && self.listed(account, agent).is_none() || terms.supervises && others() >= MAX_SUPERVISORS
+        let watched = || {
+            self.losses
+                .on(account)
+                .filter(|it| it.agent != agent && !self.is_overdue(account, it.agent))
+                .count()
+        };
+        if is_full && self.listed(account, agent).is_none()
+            || terms.supervises() && others() >= MAX_SUPERVISORS
+            || loss.is_some() && watched() >= MAX_LOSS_LIMITS
         {
             return Err(Rejection::OutOfRange);
         }
+        if loss.is_none() || self.is_overdue(account, agent) {
+            self.losses.take(id);
+        }
+        loss.into_iter().for_each(|(limit, equity, now)| self.losses.set(id, limit, equity, now));
         self.take(account, agent);
         self.put(Grant { account, agent, latest: key, terms: Some(terms), owner });
         Ok(())
     }
 
+    pub fn begin_breach(&mut self, breach: Breach) {
+        self.losses.set_breach(breach);
+        self.list_again((breach.account, breach.agent));
+    }
+
+    /// Losses are counted afresh, from this equity.
+    pub fn lift_breach(&mut self, id: (AccountId, SenderId), equity: i128, now: UnixMillis) {
+        let limit = self.losses.take(id).expect("it is breached").limit;
+        self.losses.set(id, limit, equity, now);
+        self.list_again(id);
+    }
+
+    fn list_again(&mut self, (account, agent): (AccountId, SenderId)) {
+        let grant = self.take(account, agent).expect("it is in force");
+        self.put(grant);
+    }
+
     /// Ends the grant in force, whatever its key, and bars grants with smaller keys.
     pub fn revoke(&mut self, owner: SenderId, account: AccountId, agent: SenderId, key: Key) {
         let latest = self.take(account, agent).map_or(key, |grant| grant.latest.max(key));
+        self.losses.take((account, agent));
         self.put(Grant { account, agent, latest, terms: None, owner });
     }
 
@@ -247,10 +342,15 @@ impl Grants {
         if let Some(terms) = &grant.terms {
             terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
             self.in_force.insert((account, agent));
-            if terms.supervises {
+            self.held.insert((agent, account));
+            terms.max_total_value().into_iter().for_each(|limit| self.totals.insert(account, agent, limit));
+            if terms.supervises() {
                 self.supervisors.insert((account, agent));
                 self.supervised.insert((agent, account));
-            } else if terms.markets.is_empty() && terms.limits.is_none() {
+            } else if terms.markets.is_empty()
+                && terms.limits.is_none()
+                && !self.losses.is_breached(account, agent)
+            {
                 self.unrestricted
                     .resize(self.unrestricted.len().max(account.0 as usize + 1), SenderId::OPERATOR);
                 self.unrestricted[account.0 as usize] = agent;
@@ -270,6 +370,8 @@ impl Grants {
                 self.expiries.remove(terms.grantor, at, (account, agent));
             }
             self.in_force.remove(&(account, agent));
+            self.held.remove(&(agent, account));
+            terms.max_total_value().into_iter().for_each(|limit| self.totals.remove(account, agent, limit));
             self.supervisors.remove(&(account, agent));
             self.supervised.remove(&(agent, account));
             if self.unrestricted.get(account.0 as usize) == Some(&agent) {

@@ -1,4 +1,4 @@
-//! Who may do what: senders and their public keys, grants, freezes, dead-man switches, protection and fees.
+//! Who may do what: senders and their public keys, grants and their budgets, freezes, dead-man switches, protection and fees.
 
 mod client_switches;
 mod due;
@@ -6,6 +6,7 @@ mod fees;
 mod grants;
 mod links;
 mod logins;
+mod losses;
 mod operators;
 mod protection;
 mod recovery;
@@ -14,25 +15,29 @@ mod registry;
 mod senders;
 mod spending;
 mod switches;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use tidewater_types::admin::{Activity, Payment};
 use tidewater_types::fees::HolderFees;
-use tidewater_types::orders::{Limits, Protection};
+use tidewater_types::grants::{Breach, LossLimit};
+use tidewater_types::orders::Protection;
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
 use self::due::TimerTurns;
-pub use self::grants::GrantTerms;
 use self::grants::Grants;
+pub use self::grants::{GrantTerms, Role};
 use self::links::Links;
+pub use self::losses::Losses;
 use self::operators::Operator;
 use self::protection::Protectors;
 pub use self::references::Reference;
 use self::registry::{Fact, Registry, Subject};
 use self::senders::Senders;
 use self::spending::Spending;
+use self::totals::Totals;
 use crate::accounts::Accounts;
 use crate::store::{Table, Visit, Whole};
 
@@ -72,6 +77,7 @@ impl Access {
         visit("operators_spending", &mut self.spending.table);
         visit("grants", &mut self.grants.table);
         visit("former_agents", self.grants.former.section());
+        self.grants.losses.sections(visit);
         visit("holder_fees", &mut self.fees);
         visit("registry", &mut self.registry.table);
         visit("ended_proposals", &mut Whole(&mut self.ended_proposals));
@@ -120,7 +126,17 @@ impl Access {
         self.grants.forget(now);
     }
 
-    /// The limits of the sender's grant, if it may trade this account in this market.
+    #[inline(always)]
+    pub fn losses_mut(&mut self) -> &mut Losses {
+        &mut self.grants.losses
+    }
+
+    #[inline(always)]
+    pub fn totals_mut(&mut self) -> &mut Totals {
+        &mut self.grants.totals
+    }
+
+    /// Whether the sender's grant has limits or is breached, if it may trade this account in this market.
     #[inline(always)]
     pub fn authorise(
         &self,
@@ -128,22 +144,23 @@ impl Access {
         sender: SenderId,
         account: AccountId,
         market: MarketId,
-    ) -> Result<Option<&Limits>, Rejection> {
-        let limits =
+    ) -> Result<bool, Rejection> {
+        let is_limited =
             if self.grants.is_surely_unrestricted(account, sender) || accounts.owner(account)? == sender {
-                None
+                false
             } else {
                 let terms = self.grants.terms(account, sender).filter(|terms| terms.covers(market));
-                terms.ok_or(Rejection::NotAuthorised)?.limits.as_deref()
+                terms.ok_or(Rejection::NotAuthorised)?.limits.is_some()
+                    || self.grants.losses.is_breached(account, sender)
             };
         if self.registry.is_retired(sender) {
             return Err(Rejection::NotAuthorised);
         }
-        self.check_unfrozen(account).map(|()| limits)
+        self.check_unfrozen(account).map(|()| is_limited)
     }
 
     pub fn supervises(&self, sender: SenderId, account: AccountId) -> bool {
-        self.grants.terms(account, sender).is_some_and(|it| it.supervises)
+        self.grants.terms(account, sender).is_some_and(GrantTerms::supervises)
             && !self.registry.is_retired(sender)
     }
 
@@ -155,12 +172,20 @@ impl Access {
     pub fn grant(
         &mut self,
         owner: SenderId,
-        account: AccountId,
-        agent: SenderId,
+        id: (AccountId, SenderId),
         key: Key,
         terms: GrantTerms,
+        loss: Option<(LossLimit, i128, UnixMillis)>,
     ) -> Result<(), Rejection> {
-        self.grants.grant(owner, account, agent, key, terms)
+        self.grants.grant(owner, id, key, terms, loss)
+    }
+
+    pub fn begin_breach(&mut self, breach: Breach) {
+        self.grants.begin_breach(breach);
+    }
+
+    pub fn lift_breach(&mut self, id: (AccountId, SenderId), equity: i128, now: UnixMillis) {
+        self.grants.lift_breach(id, equity, now);
     }
 
     pub fn revoke(&mut self, owner: SenderId, account: AccountId, agent: SenderId, key: Key) {

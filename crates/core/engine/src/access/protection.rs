@@ -89,7 +89,7 @@ impl Protectors {
 
     #[inline(always)]
     pub fn has_tripped(&self, sender: SenderId) -> bool {
-        self.tripped.contains(&sender)
+        !self.tripped.is_empty() && self.tripped.contains(&sender)
     }
 
     #[inline]

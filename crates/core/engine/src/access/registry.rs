@@ -173,7 +173,7 @@ impl Registry {
 
     #[inline]
     pub fn is_frozen(&self, account: AccountId) -> bool {
-        self.frozen.contains(&account)
+        !self.frozen.is_empty() && self.frozen.contains(&account)
     }
 
     #[inline]

@@ -72,9 +72,9 @@ impl Senders {
     }
 
     /// The latest time of the sender's switches that are due and wait for their turn.
-    #[inline]
+    #[inline(always)]
     pub fn overdue_switch(&self, sender: SenderId) -> Option<UnixMillis> {
-        self.switch_before(sender, self.switches.now())
+        if self.switches.any_due() { self.switch_before(sender, self.switches.now()) } else { None }
     }
 
     /// The latest time before `end`, which has passed, to which one of the sender's switches is set.

@@ -26,7 +26,7 @@ pub struct Collection {
 impl Position {
     /// What it has yet to pay, or to receive if negative. Rounding is against the account, by less than one unit in all.
     #[inline]
-    fn unpaid_funding(&self, market: &Market) -> Option<i128> {
+    pub(super) fn unpaid_funding(&self, market: &Market) -> Option<i128> {
         let is_unpaid = self.lots != 0 && self.funding_round != market.funding.round;
         is_unpaid.then(|| div_up(market.owed(self.lots), BILLION))
     }

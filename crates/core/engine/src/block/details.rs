@@ -5,6 +5,7 @@ use tidewater_types::detail::{Detail, Traded};
 use tidewater_types::{GatewayId, Money, Rejection};
 
 use super::OpenBlock;
+use crate::store::prefetch_beyond;
 
 /// None of it is state.
 #[derive(Default)]
@@ -37,6 +38,7 @@ impl OpenBlock {
             self.record(&Record::Detail { message, detail });
         }
         self.details.untaken.push((gateway, message, detail));
+        prefetch_beyond(&self.details.untaken);
     }
 
     /// The rejection for want of this much margin.

@@ -5,7 +5,7 @@ use tidewater_types::{AccountId, MarketId, SenderId, Side, Size};
 use crate::accounts::Accounts;
 use crate::limits::MAX_MARKETS;
 use crate::markets::Markets;
-use crate::store::{BitBag, Keyed, Slot};
+use crate::store::{Keyed, Slot, SmallSet};
 
 const SIZE_BITS: u32 = u32::BITS - MAX_MARKETS.ilog2() - 1;
 const _: () = assert!(MAX_MARKETS.is_power_of_two());
@@ -58,15 +58,15 @@ impl Unnetted {
 pub struct Basket {
     pub account: AccountId,
     pub sender: SenderId,
-    /// The stake that stands for it in sweeps.
-    pub stake: Slot,
-    /// Its stake has been killed.
+    /// The order group that stands for it in sweeps.
+    pub order_group: Slot,
+    /// Its order group has been killed.
     pub is_dead: bool,
     /// At least the margin that its orders need, as if none offset another. Those that leave are not taken off it.
     gross: i64,
     /// The markets' bounds within which that holds.
     bounded_since: u64,
-    pub orders: BitBag<Unnetted>,
+    pub orders: SmallSet<Unnetted>,
 }
 
 const _: () = assert!(size_of::<Option<Basket>>() == 128);
@@ -80,9 +80,9 @@ impl Keyed for Basket {
 }
 
 impl Basket {
-    pub fn new(account: AccountId, sender: SenderId, stake: Slot, markets: &Markets) -> Self {
-        let (bounded_since, orders) = (markets.bounded_since(), BitBag::default());
-        Self { account, sender, stake, is_dead: false, gross: 0, bounded_since, orders }
+    pub fn new(account: AccountId, sender: SenderId, order_group: Slot, markets: &Markets) -> Self {
+        let (bounded_since, orders) = (markets.bounded_since(), SmallSet::default());
+        Self { account, sender, order_group, is_dead: false, gross: 0, bounded_since, orders }
     }
 
     /// At least the margin that its orders need, or `None` if that must be [counted again](Self::recount).

@@ -5,7 +5,7 @@ use tidewater_types::fixes::Fix;
 use tidewater_types::{Key, Rejection};
 
 use super::order::{Resting, order_id};
-use super::stakes::StakeId;
+use super::order_groups::OrderGroupId;
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::limits::in_range;
@@ -13,18 +13,19 @@ use crate::store::{NONE, Slot};
 
 impl Books {
     pub(super) fn mark_exit(&mut self, order: &Resting) {
-        self.exits.insert((order.stake_id(), order.key));
+        self.exits.insert((order.order_group_id(), order.key));
         self.mark_noted(order.name());
     }
 
     #[inline]
     pub(super) fn is_exit(&self, order: &Resting) -> bool {
-        order.reduce_only && self.exits.contains(&(order.stake_id(), order.key))
+        order.reduce_only && self.exits.contains(&(order.order_group_id(), order.key))
     }
 
     /// Those that are not dead.
-    pub(super) fn exits_of(&self, stake @ (_, sender, _): StakeId) -> impl Iterator<Item = Slot> {
-        let keys = self.exits.range((stake, Key::default())..).take_while(move |it| it.0 == stake);
+    pub(super) fn exits_of(&self, order_group @ (_, sender, _): OrderGroupId) -> impl Iterator<Item = Slot> {
+        let keys =
+            self.exits.range((order_group, Key::default())..).take_while(move |it| it.0 == order_group);
         keys.map(move |it| self.orders.find(order_id(sender, it.1)).expect("an exit rests"))
             .filter(|&slot| !self.is_dead(&self.orders[slot]))
     }
@@ -75,19 +76,20 @@ impl Trading<'_> {
         }
     }
 
-    /// Keeps the exits out of their stakes while those are killed. They do not leave their places on the book.
+    /// Keeps the exits out of their order groups while those are killed. They do not leave their places on the book.
     pub(super) fn sparing(&mut self, exits: &[Slot], kill: impl FnOnce(&mut Self)) {
         for &slot in exits {
             let order = self.books.orders[slot];
-            self.books.stakes.remove(&order);
+            self.books.order_groups.remove(&order);
             self.books.reduce_only.reduce(&order, order.remaining);
         }
         kill(self);
         for &slot in exits {
             let order = self.books.orders[slot];
-            let stake = self.open_stake(order.stake_id(), NONE).stake;
+            let order_group = self.open_order_group(order.order_group_id(), NONE).order_group;
             let location = self.books.orders.derived_mut(slot);
-            (location.stake, location.cell) = (stake, self.books.stakes.add(stake, &order, slot));
+            (location.order_group, location.cell) =
+                (order_group, self.books.order_groups.add(order_group, &order, slot));
             self.books.reduce_only.add(&order, slot);
             self.favour_exit(slot);
         }

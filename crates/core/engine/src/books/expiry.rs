@@ -134,16 +134,17 @@ impl Trading<'_> {
             return false;
         }
         let stops = scope.account.map_or(0, |it| self.books.stops_on(it)) as u32;
-        let found = self.stakes_in(scope);
-        let Books { expiries, stakes, orders, .. } = &mut *self.books;
-        let found = found.iter().map(|&(_, slot)| &stakes.slab[slot]);
-        let count = found.clone().map(|stake| stakes.len_of(stake)).sum::<u32>() + stops;
+        let found = self.order_groups_in(scope);
+        let Books { expiries, order_groups, orders, .. } = &mut *self.books;
+        let found = found.iter().map(|&(_, slot)| &order_groups.slab[slot]);
+        let count = found.clone().map(|order_group| order_groups.len_of(order_group)).sum::<u32>() + stops;
         if count > SMALL_SWEEP && expiries.orders_read >= SEARCHED_PER_BLOCK {
             return false;
         }
         expiries.orders_read += count;
-        let mut names =
-            Vec::from_iter(found.flat_map(|stake| stakes.orders_in(stake)).map(|slot| orders[slot].name()));
+        let mut names = Vec::from_iter(
+            found.flat_map(|order_group| order_groups.orders_in(order_group)).map(|slot| orders[slot].name()),
+        );
         if stops > 0 {
             names.extend(self.books.stops_in(scope).0.iter().map(|it| it.name));
         }

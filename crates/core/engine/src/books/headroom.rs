@@ -1,7 +1,7 @@
 //! The one quick test of an order: that it is far from every limit on its price, its size and its margin.
 //!
 //! It may say no where the exact checks in [`place`](super::place) would say yes, and never the other way round. It reads no
-//! stake, and a position only in a market with tiers. The limits of a grant are checked apart.
+//! order group, and a position only in a market with tiers. The limits and the budget of a grant are checked apart.
 
 use tidewater_types::{AccountId, Order, Price, SenderId, TimeInForce};
 
@@ -15,7 +15,8 @@ impl Trading<'_> {
     #[inline(always)]
     pub(super) fn has_headroom(&mut self, sender: SenderId, order: &Order) -> bool {
         let Some(needed) = self.most_margin_needed(sender, order) else { return false };
-        let gross = self.books.stakes.basket_of(order.account).map_or(Some(0), |it| it.gross(self.markets));
+        let gross =
+            self.books.order_groups.basket_of(order.account).map_or(Some(0), |it| it.gross(self.markets));
         let in_all = gross.map_or(i64::MAX, |gross| gross.saturating_add(needed));
         in_all < self.accounts.surely_spare(self.markets, order.account)
             || self.aside().can_spare(order.account, needed, gross)
@@ -30,7 +31,7 @@ impl Trading<'_> {
         {
             return true;
         }
-        let basket = self.books.stakes.basket_of_mut(account);
+        let basket = self.books.order_groups.basket_of_mut(account);
         let Some(gross) = basket.map_or(Some(0), |it| it.recount((self.accounts, self.markets))) else {
             return false;
         };
@@ -43,8 +44,8 @@ impl Trading<'_> {
     #[inline(always)]
     fn most_margin_needed(&self, sender: SenderId, order: &Order) -> Option<i64> {
         let &Order { account, market, side, price, size, reduce_only, time_in_force, .. } = order;
-        let (Books { stakes, orders, levels, .. }, terms) = (&*self.books, self.markets.terms(market));
-        let open = stakes.orders_on(account);
+        let (Books { order_groups, orders, levels, .. }, terms) = (&*self.books, self.markets.terms(market));
+        let open = order_groups.orders_on(account);
         // No position is larger than its market's open interest.
         let most_open = u64::from(open) * u64::from(levels.largest(market, side).0);
         let most_lots = self.accounts.open_interest(market).saturating_add(most_open + u64::from(size.0));
@@ -56,7 +57,7 @@ impl Trading<'_> {
             && price != Price(0)
             && reaches(side, terms.band[side as usize], price)
             && size >= terms.min_size
-            && open.max(stakes.orders_of(sender)) < MAX_OPEN_ORDERS
+            && open.max(order_groups.orders_of(sender)) < MAX_OPEN_ORDERS
             && has_room_for_order(open, orders.len(), self.accounts.len())
             && (most_lots <= terms.plain_lots as u64
                 || self.books.lots_reached(self.accounts, &{ *order }) <= terms.plain_lots);

@@ -1,4 +1,4 @@
-//! Bounds the rows that outlast their orders: empty stakes, and blank positions.
+//! Bounds the rows that outlast their orders: empty order groups, and blank positions.
 //!
 //! They are worth keeping, since the next order will most likely need them again. Past a generous number,
 //! each order that may add one first looks at a few others in turn, and drops those that are idle. A table
@@ -7,7 +7,7 @@
 use tidewater_types::{AccountId, MarketId};
 
 use super::Trading;
-use super::stakes::Stakes;
+use super::order_groups::OrderGroups;
 use crate::accounts::Accounts;
 use crate::limits::sized;
 use crate::store::{Cursor, Slot};
@@ -21,14 +21,14 @@ const ORDERS_TOGETHER: usize = sized(16, 2);
 
 #[derive(Default)]
 pub struct EvictionCursors {
-    stakes: Cursor,
+    order_groups: Cursor,
     positions: Cursor,
     /// Those whose looks have yet to be taken.
     orders: usize,
 }
 
 impl EvictionCursors {
-    /// Call for each stake or position that may be new.
+    /// Call for each order group or position that may be new.
     #[inline(always)]
     pub(super) fn note_opening(&mut self) {
         self.orders += 1;
@@ -48,11 +48,11 @@ impl EvictionCursors {
     }
 
     #[inline(never)]
-    fn drop_idle(&mut self, stakes: &mut Stakes, accounts: &mut Accounts) {
+    fn drop_idle(&mut self, order_groups: &mut OrderGroups, accounts: &mut Accounts) {
         let (looks, kept) =
             (LOOKS * std::mem::take(&mut self.orders), KEPT_ROWS.max(KEPT_ROWS_PER_ACCOUNT * accounts.len()));
-        if stakes.slab.len() >= kept {
-            stakes.drop_idle(stakes.slab.next_slots(&mut self.stakes, looks));
+        if order_groups.slab.len() >= kept {
+            order_groups.drop_idle(order_groups.slab.next_slots(&mut self.order_groups, looks));
         }
         if accounts.positions().len() >= kept {
             accounts.drop_idle(accounts.positions().next_slots(&mut self.positions, looks));
@@ -61,11 +61,11 @@ impl EvictionCursors {
 }
 
 impl Trading<'_> {
-    /// The caller must hold no slot of an empty stake or a blank position.
+    /// The caller must hold no slot of an empty order group or a blank position.
     #[inline(always)]
     pub(super) fn drop_idle_rows(&mut self) {
         if self.books.eviction.orders >= ORDERS_TOGETHER {
-            self.books.eviction.drop_idle(&mut self.books.stakes, self.accounts);
+            self.books.eviction.drop_idle(&mut self.books.order_groups, self.accounts);
         }
     }
 }

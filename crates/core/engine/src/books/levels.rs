@@ -103,6 +103,8 @@ pub fn rank(side: Side, price: u32) -> u32 {
 struct Ladder {
     by_rank: BTreeMap<u32, Slot>,
     best: Option<Price>,
+    /// The two best levels, where nearly every take ends, or `NONE`. To find them in the tree would miss the cache several times.
+    front: [Slot; 2],
     /// No order here is larger.
     largest: Size,
 }
@@ -144,9 +146,14 @@ impl Levels {
         limit: Price,
     ) -> Option<(Price, Slot)> {
         let ladder = &self.ladders[usize::from(market.0)][side as usize];
-        let from = after.map_or(Some(0), |price| rank(side, price.0).checked_add(1))?;
-        let (&key, &at) =
-            ladder.by_rank.range(from..).next().filter(|&(&key, _)| key <= rank(side, limit.0))?;
+        let (key, at) = match after {
+            None => (rank(side, ladder.best?.0), ladder.front[0]),
+            Some(price) => {
+                let (&key, &at) = ladder.by_rank.range(rank(side, price.0).checked_add(1)?..).next()?;
+                (key, at)
+            }
+        };
+        (key <= rank(side, limit.0)).then_some(())?;
         let from = std::mem::replace(&mut self.slab[at].unsorted_from, IN_ORDER);
         if from != IN_ORDER {
             self.sort(orders, at, from);
@@ -221,13 +228,17 @@ impl Levels {
         }
     }
 
-    /// Most of the orders on `side` that one with this limit could meet, by price but only roughly by time.
+    #[inline(always)]
+    fn front(&self, market: MarketId, side: Side) -> impl Iterator<Item = Slot> {
+        self.ladders[usize::from(market.0)][side as usize].front.into_iter().take_while(|&it| it != NONE)
+    }
+
+    /// Most of the orders on `side`, by price but only roughly by time.
     #[inline]
-    pub fn orders(&self, market: MarketId, side: Side, limit: Price) -> impl Iterator<Item = Slot> {
-        let levels = self.ladders[usize::from(market.0)][side as usize].by_rank.iter();
-        levels
-            .take_while(move |&(&key, _)| key <= rank(side, limit.0))
-            .flat_map(|(_, &slot)| self.queues.orders(self.slab[slot].orders))
+    pub fn orders(&self, market: MarketId, side: Side) -> impl Iterator<Item = Slot> {
+        let by_rank = &self.ladders[usize::from(market.0)][side as usize].by_rank;
+        let others = iter::once(by_rank).flat_map(|it| it.values().skip(2).copied());
+        self.front(market, side).chain(others).flat_map(|slot| self.queues.orders(self.slab[slot].orders))
     }
 
     #[inline(always)]
@@ -237,7 +248,7 @@ impl Levels {
 
     /// Starts loading the way to the first orders on this side, in steps 0 to 2.
     pub fn prefetch_front(&self, (market, side): (MarketId, Side), step: usize) {
-        for &level in self.ladders[usize::from(market.0)][side as usize].by_rank.values().take(2) {
+        for level in self.front(market, side) {
             match step {
                 0 => self.slab.prefetch_row(level),
                 _ => self.queues.prefetch_front(self.slab[level].orders, step - 1),
@@ -250,7 +261,9 @@ impl Levels {
 
     /// Then starts loading the first of those that must be read to put its best level in order.
     pub fn prefetch_unsorted(&self, orders: &Table<Resting>, (market, side): (MarketId, Side)) {
-        if let Some((_, level)) = self.levels(market, side).next().filter(|(_, it)| it.unsorted > 0) {
+        if let Some(level) =
+            self.front(market, side).next().map(|it| &self.slab[it]).filter(|it| it.unsorted > 0)
+        {
             let last = self.queues.runs_backwards(level.orders).take(1).flatten();
             last.take(level.unsorted as usize + 2).for_each(|(_, slot)| orders.prefetch_row(slot));
         }
@@ -328,7 +341,7 @@ impl Levels {
     #[inline(always)]
     pub fn prefetch_removal(&self, order: &Resting) {
         let (level, place) = order.place();
-        self.slab.prefetch_row(level);
+        self.slab.prefetch_start(level);
         self.queues.prefetch_place(place);
     }
 
@@ -382,7 +395,10 @@ impl Levels {
             Some(slot) => ladder.by_rank.insert(rank(side, price.0), slot),
             None => ladder.by_rank.remove(&rank(side, price.0)),
         };
-        ladder.best = ladder.by_rank.first_key_value().map(|(&key, _)| Price(rank(side, key)));
+        let mut levels = ladder.by_rank.iter();
+        let front = [levels.next(), levels.next()];
+        ladder.best = front[0].map(|(&key, _)| Price(rank(side, key)));
+        ladder.front = front.map(|it| it.map_or(NONE, |(_, &slot)| slot));
     }
 
     /// A record for each level that was touched since the last call, by market, side and price.

@@ -2,7 +2,7 @@
 //!
 //! The takes of one book are added up, so its front is walked once, and as far as they will reach together.
 
-use tidewater_types::{MarketId, Order, Price, Side, TimeInForce};
+use tidewater_types::{MarketId, Order, Side, TimeInForce};
 
 use super::prefetch::{Loader, guess, look_up};
 use crate::markets::reaches;
@@ -53,16 +53,13 @@ impl<'a> Makers<'a> {
 
     /// Each of the steps 0 to 4 loads what the next one reads.
     pub fn prefetch(&mut self, step: usize) {
-        let Self { loader: Loader { books, accounts, .. }, demands, orders } = self;
+        let Self { loader: Loader { books, accounts, access, .. }, demands, orders } = self;
         match step {
             0 | 1 => demands.iter().for_each(|it| books.levels.prefetch_front(it.book, step + 1)),
             2 => {
                 for demand in demands {
                     let ((market, side), before) = (demand.book, orders.len());
-                    let furthest = Price(if side == Side::Buy { 0 } else { u32::MAX });
-                    orders.extend(
-                        books.levels.orders(market, side, furthest).take(demand.orders + ORDERS_PER_TAKE),
-                    );
+                    orders.extend(books.levels.orders(market, side).take(demand.orders + ORDERS_PER_TAKE));
                     demand.orders = orders.len() - before;
                     books.levels.prefetch_unsorted(&books.orders, demand.book);
                 }
@@ -83,7 +80,11 @@ impl<'a> Makers<'a> {
                 for maker in orders.iter().map(|&slot| &books.orders[slot]) {
                     books.prefetch_removal(accounts, maker, 0);
                     accounts.prefetch_account(maker.account);
-                    maker.basket().inspect(|_| accounts.prefetch_position(maker.account, maker.market, 0));
+                    if let Some(basket) = maker.basket() {
+                        books.order_groups.baskets.prefetch_row(basket);
+                        accounts.prefetch_position(maker.account, maker.market, 0);
+                    }
+                    access.grants().losses().prefetch_on(maker.account, 0);
                     look_up(&books.orders, maker.id());
                     books.notes.prefetch_insertion(maker.name());
                 }
@@ -91,7 +92,15 @@ impl<'a> Makers<'a> {
             _ => {
                 for maker in orders.iter().map(|&slot| &books.orders[slot]) {
                     books.prefetch_removal(accounts, maker, 1);
-                    maker.basket().inspect(|_| accounts.prefetch_position(maker.account, maker.market, 1));
+                    if let Some(basket) = maker.basket() {
+                        // Most takes leave a part of their last maker's order.
+                        books.order_groups.baskets[basket].orders.prefetch(maker.location.cell);
+                        accounts.prefetch_position(maker.account, maker.market, 1);
+                    }
+                    if access.grants().losses().is_watched(maker.account) {
+                        access.grants().losses().prefetch_on(maker.account, 1);
+                        accounts.prefetch_appraisal(maker.account, 2);
+                    }
                     if maker.is_noted() {
                         guess(&books.notes, books.notes.hash(maker.name()));
                     }

@@ -11,6 +11,7 @@ use tidewater_types::fees::FeeRates;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
 use super::Trading;
+use super::allowances::{Allowances, Trader};
 use super::order::Resting;
 use crate::accounts::{Ledger, Maker};
 use crate::limits::sized;
@@ -26,8 +27,10 @@ const LONG_WALK: u64 = 4;
 pub struct Taker {
     pub account: AccountId,
     pub position: Slot,
-    /// `None` for a liquidation, which pays no trading fee.
+    /// `None` if the venue trades for the account.
     pub order: Option<OrderRef>,
+    /// That pays no trading fee.
+    pub is_liquidation: bool,
     pub market: MarketId,
     pub side: Side,
     pub limit: Price,
@@ -62,6 +65,9 @@ pub struct Plan {
     pub makers: HashMap<AccountId, Maker>,
     /// The last order that it met is one with which it may not trade.
     pub is_barred: bool,
+    allowances: Allowances,
+    /// It ends where the taker's loss limit does.
+    pub is_over_budget: bool,
 }
 
 impl Trading<'_> {
@@ -70,8 +76,12 @@ impl Trading<'_> {
     /// `winners`, and then ends before a fill that would change a position on it.
     pub fn plan(&mut self, taker: &Taker, most: usize, paid_for: usize, winners: Option<Side>) -> Reach {
         let mut plan = mem::take(&mut self.books.plan);
-        let Plan { steps, makers, is_barred } = &mut plan;
-        *is_barred = false;
+        let Plan { steps, makers, is_barred, allowances, is_over_budget } = &mut plan;
+        (*is_barred, *is_over_budget) = (false, false);
+        let losses = self.access.grants().losses();
+        if losses.any() {
+            allowances.clear();
+        }
         steps.clear();
         makers.clear();
         self.accounts.prefetch_account(taker.account);
@@ -126,7 +136,7 @@ impl Trading<'_> {
                             || self.books.eviction.open_position(self.accounts, order.account, order.market);
                         let position = order.position().unwrap_or_else(open);
                         let gross =
-                            self.books.stakes.basket_of_mut(order.account).map_or(Some(0), |basket| {
+                            self.books.order_groups.basket_of_mut(order.account).map_or(Some(0), |basket| {
                                 basket
                                     .gross(self.markets)
                                     .or_else(|| basket.recount((self.accounts, self.markets)))
@@ -135,20 +145,42 @@ impl Trading<'_> {
                     });
                     let has_winner =
                         winners.is_some_and(|side| side != taker.side || side.sign() * maker.lots > 0);
-                    match maker.fill(
-                        (self.accounts, self.markets),
-                        self.fee_rates(taker, order.account).maker_fee_ppm,
-                        &order.offer(),
-                        taker.lots - reach.lots,
-                        &|| self.books.unnetted_margin((self.accounts, self.markets), order.account),
-                    ) {
+                    let (rates, wanted) = (self.fee_rates(taker, order.account), taker.lots - reach.lots);
+                    let at = (&self.markets[taker.market], order.price);
+                    let traders = (losses.is_watched(taker.account) || losses.is_watched(order.account))
+                        .then(|| self.traders(taker, reach.lots, (order, maker.lots), rates));
+                    let [for_taker, for_maker] = traders.map_or([u64::MAX; 2], |traders| {
+                        traders.map(|it| allowances.most_lots((losses, self.accounts, self.markets), at, it))
+                    });
+                    let filled = match wanted.min(for_taker).min(for_maker) {
+                        0 => Err(Removal::BREACH),
+                        allowed => maker.fill(
+                            (self.accounts, self.markets),
+                            rates.maker_fee_ppm,
+                            &order.offer(),
+                            allowed,
+                            &|| self.books.unnetted_margin((self.accounts, self.markets), order.account),
+                        ),
+                    };
+                    match filled {
+                        Err(_) if for_taker == 0 => (reach.stopped, *is_over_budget) = (true, true),
                         Err(cause) => steps.push(Step::Remove(slot, cause)),
                         Ok(_) if has_winner => (reach.stopped, *is_barred) = (true, true),
                         Ok(size) => {
-                            reach.lots += u64::from(size.0);
+                            let lots = u64::from(size.0);
+                            reach.lots += lots;
                             steps.push(Step::Fill(slot, size));
-                            if order.reduce_only && maker.lots == 0 && size < order.remaining {
+                            traders
+                                .into_iter()
+                                .flatten()
+                                .for_each(|it| allowances.note_fill(losses, at, it, lots));
+                            if size == order.remaining {
+                            } else if order.reduce_only && maker.lots == 0 {
                                 steps.push(Step::Remove(slot, Removal::ReduceOnly));
+                            } else if lots < wanted && lots == for_taker {
+                                (reach.stopped, *is_over_budget) = (true, true);
+                            } else if lots < wanted {
+                                steps.push(Step::Remove(slot, Removal::BREACH));
                             }
                         }
                     }
@@ -163,6 +195,24 @@ impl Trading<'_> {
             self.pass(ended);
         }
         reach
+    }
+
+    /// The taker, which has `filled` so much by the plan so far, and the maker of an order, which then `holds` so much.
+    #[inline(never)]
+    fn traders(
+        &self,
+        taker: &Taker,
+        filled: u64,
+        (order, holds): (&Resting, i64),
+        rates: FeeRates,
+    ) -> [Trader; 2] {
+        let (&Taker { account, side, .. }, sender) = (taker, taker.order.map(|it| it.sender));
+        let lots = self.accounts.positions()[taker.position].lots + side.sign() * filled as i64;
+        let (maker, fee_ppm) = (Some(order.sender), rates.maker_fee_ppm);
+        [
+            Trader { account, sender, side, lots, fee_ppm: rates.taker_fee_ppm },
+            Trader { account: order.account, sender: maker, side: order.side, lots: holds, fee_ppm },
+        ]
     }
 
     #[inline(always)]
@@ -196,6 +246,8 @@ impl Trading<'_> {
             .settle(fill, maker, taker, kind);
         self.books.reduce_only.note_trade(fill.maker.account, fill.market, fill.taker_side.opposite());
         self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
+        self.access.losses_mut().note_trade(fill.maker.account);
+        self.access.losses_mut().note_trade(fill.taker.account);
         if self.books.stops.any() {
             self.books.stops.note_fill(fill.maker, fill.market, fill.taker_side.opposite(), fill.size);
             self.books.stops.note_fill(fill.taker, fill.market, fill.taker_side, fill.size);
@@ -215,13 +267,13 @@ impl Trading<'_> {
     /// A liquidation has no fees, and no rebate is more than its taker pays.
     #[inline]
     fn fee_rates(&self, taker: &Taker, maker: AccountId) -> FeeRates {
-        if taker.order.is_none() {
+        if taker.is_liquidation {
             return FeeRates { maker_fee_ppm: 0, taker_fee_ppm: 0 };
         }
         let of = |account| {
             FeeRates::in_market(&self.markets[taker.market].spec, self.access.fees_of(self.accounts, account))
         };
-        let taker_fee_ppm = taker.order.map_or(0, |_| of(taker.account).taker_fee_ppm);
+        let taker_fee_ppm = of(taker.account).taker_fee_ppm;
         FeeRates { maker_fee_ppm: of(maker).maker_fee_ppm.max(-taker_fee_ppm), taker_fee_ppm }
     }
 
@@ -240,7 +292,7 @@ impl Trading<'_> {
         self.access.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);
         let (rates, kind) = (
             self.fee_rates(taker, order.account),
-            taker.order.map_or(FillKind::Liquidation, |_| FillKind::Trade),
+            if taker.is_liquidation { FillKind::Liquidation } else { FillKind::Trade },
         );
         let [maker_fee, taker_fee] = [rates.maker_fee_ppm, rates.taker_fee_ppm]
             .map(|ppm| Money(market.fee(order.price, size.0.into(), ppm)));

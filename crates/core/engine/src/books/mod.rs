@@ -2,8 +2,10 @@
 //!
 //! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
 
+mod allowances;
 mod authority;
 mod basket;
+mod closing;
 mod exits;
 mod expiry;
 mod far_limits;
@@ -17,6 +19,7 @@ mod netting;
 mod notes;
 mod open_interest;
 mod order;
+mod order_groups;
 mod orders;
 mod overdue;
 mod place;
@@ -27,11 +30,11 @@ mod reduce_only;
 mod restore;
 mod scope_index;
 mod self_trade;
-mod stakes;
 mod stops;
 mod succession;
 mod sweeps;
 mod ticks;
+mod total_value;
 mod views;
 
 use foldhash::HashSet;
@@ -49,10 +52,10 @@ pub use self::matching::Taker;
 use self::notes::Note;
 use self::order::OrderId;
 pub use self::order::{Resting, order_id};
+use self::order_groups::{OrderGroupId, OrderGroups};
 pub use self::prefetch::{Guesses, Loader, Notes, Placing};
 use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
-use self::stakes::{StakeId, Stakes};
 use self::stops::Stops;
 pub use self::stops::{Stage, Waiting};
 pub use self::succession::Legacy;
@@ -77,16 +80,19 @@ pub struct Books {
     labels: Labels,
     stops: Stops,
     /// Rules 4 have none.
-    exits: Ordered<(StakeId, Key)>,
+    exits: Ordered<(OrderGroupId, Key)>,
     expiries: expiry::Expiries,
     self_trades: Table<self_trade::OwnersChoice>,
+
+    // State, by account.
+    closings: closing::Closings,
 
     // State, of the whole venue.
     ticks: Ticks,
     sweeps: Sweeps,
 
     // Derived, by sender and account.
-    stakes: Stakes,
+    order_groups: OrderGroups,
     quotes: Quotes,
     reduce_only: ReduceOnlyOrders,
 
@@ -135,7 +141,7 @@ impl Books {
 
     /// Call after adding a sender or an account.
     pub fn fit(&mut self, access: &Access, accounts: &Accounts) {
-        self.stakes.grow(access.senders().len(), accounts.len());
+        self.order_groups.grow(access.senders().len(), accounts.len());
     }
 
     /// Call whenever the clock has moved, either way.
@@ -149,8 +155,8 @@ impl Books {
         self.orders.len()
     }
 
-    pub fn stakes(&self) -> usize {
-        self.stakes.slab.len()
+    pub fn order_groups(&self) -> usize {
+        self.order_groups.slab.len()
     }
 
     /// It may have [ended](Self::is_ended).
@@ -162,7 +168,8 @@ impl Books {
     /// The order in this slot, if it has this name and is not dead.
     #[inline(always)]
     pub fn alive_at(&self, OrderRef { sender, key }: OrderRef, slot: Slot) -> Option<&Resting> {
-        self.orders.get(slot).filter(|order| order.id() == order_id(sender, key) && !self.is_dead(order))
+        let order = self.orders.get(slot)?;
+        (order.id() == order_id(sender, key) && !self.is_dead(order)).then_some(order)
     }
 
     /// The guess for an id that has not been looked for yet.
@@ -196,6 +203,11 @@ impl Books {
     #[cfg(test)]
     pub fn remove_expired_at_once(&mut self) {
         self.pace.expired = usize::MAX;
+    }
+
+    #[cfg(test)]
+    pub fn names(&self) -> Vec<OrderRef> {
+        self.orders.sorted().map(Resting::name).collect()
     }
 
     #[cfg(test)]

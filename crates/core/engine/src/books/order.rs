@@ -5,8 +5,8 @@ use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::{AccountId, Key, MarketId, Order, Price, SenderId, Side, Size};
 
+use super::order_groups::OrderGroupId;
 use super::queue::QueuePlace;
-use super::stakes::StakeId;
 use super::ticks::Priority;
 use crate::accounts::Offer;
 use crate::block::OpenBlock;
@@ -34,13 +34,13 @@ pub struct Resting {
 
 const _: () = assert!(size_of::<Option<Resting>>() == 64);
 
-/// Where an order is in its stake and on the book. Derived.
+/// Where an order is in its order group and on the book. Derived.
 #[derive(Clone, Copy, Default)]
 pub struct Location {
-    pub stake: Slot,
+    pub order_group: Slot,
     pub cell: Cell,
     /// Or its basket.
-    position: Slot,
+    pub position: Slot,
     /// `NONE` for a dead order that has left the book.
     level: Slot,
     place: QueuePlace,
@@ -48,13 +48,13 @@ pub struct Location {
 
 impl Location {
     #[inline(always)]
-    pub fn new(stake: Slot, position: Slot) -> Self {
-        Self { stake, position, ..Self::default() }
+    pub fn new(order_group: Slot, position: Slot) -> Self {
+        Self { order_group, position, ..Self::default() }
     }
 
     #[inline(always)]
-    pub fn unnetted(stake: Slot, basket: Slot, cell: Cell) -> Self {
-        Self { cell, ..Self::new(stake, basket) }
+    pub fn in_cell(order_group: Slot, position: Slot, cell: Cell) -> Self {
+        Self { cell, ..Self::new(order_group, position) }
     }
 
     #[inline(always)]
@@ -107,25 +107,25 @@ impl Resting {
     }
 
     #[inline(always)]
-    pub fn stake(&self) -> Slot {
-        self.location.stake
+    pub fn order_group(&self) -> Slot {
+        self.location.order_group
     }
 
     #[inline(always)]
-    pub fn stake_id(&self) -> StakeId {
+    pub fn order_group_id(&self) -> OrderGroupId {
         (self.account, self.sender, self.market)
     }
 
     /// Its account's position in its market, if it is netted. That of a dead order may have been dropped.
     #[inline(always)]
     pub fn position(&self) -> Option<Slot> {
-        (!self.location.cell.is_in_bit_bag()).then_some(self.location.position)
+        (!self.location.cell.is_in_small_set()).then_some(self.location.position)
     }
 
     /// If it is [unnetted](super::netting).
     #[inline(always)]
     pub fn basket(&self) -> Option<Slot> {
-        self.location.cell.is_in_bit_bag().then_some(self.location.position)
+        self.location.cell.is_in_small_set().then_some(self.location.position)
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-//! The only ways onto and off the books, which keep the levels, the stakes and the margins in step.
+//! The only ways onto and off the books, which keep the levels, the order groups and the margins in step.
 
 use std::collections::BTreeSet;
 
@@ -6,12 +6,12 @@ use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, Size};
 
 use super::order::{Location, OrderId, Resting, name_of_id};
+use super::order_groups::OrderGroupId;
 use super::prefetch::Guesses;
-use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::GrantTerms;
 use crate::scope::Scope;
-use crate::store::{Keyed, NONE, Sighting, Slot};
+use crate::store::{Cell, Keyed, NONE, Sighting, Slot};
 
 impl Trading<'_> {
     /// The account's position in the market, which is made blank if it has none.
@@ -20,54 +20,73 @@ impl Trading<'_> {
         self.books.eviction.open_position(self.accounts, account, market)
     }
 
-    /// Where a netted order goes that has these names, which must all exist. `guess` is at its stake.
+    /// Where a netted order goes that has these names, which must all exist. `guess` is at its order group.
     #[inline(always)]
-    pub(super) fn open_stake(&mut self, id @ (account, _, market): StakeId, guess: Slot) -> Location {
-        // An empty stake may have lost its position.
+    pub(super) fn open_order_group(
+        &mut self,
+        id @ (account, _, market): OrderGroupId,
+        guess: Slot,
+    ) -> Location {
+        // An empty order group may have lost its position.
         let is_its =
             |slot| self.accounts.positions().get(slot).is_some_and(|it| it.id() == (account, market));
-        match self.books.stakes.slab.find_near(id, guess).filter(|(_, stake)| stake.swept_by().is_none()) {
-            Some((slot, stake)) if stake.netted() > 0 || is_its(stake.position) => {
-                Location::new(slot, stake.position)
+        match self
+            .books
+            .order_groups
+            .slab
+            .find_near(id, guess)
+            .filter(|(_, order_group)| order_group.swept_by().is_none())
+        {
+            Some((slot, order_group)) if order_group.netted() > 0 || is_its(order_group.position) => {
+                Location::new(slot, order_group.position)
             }
-            _ => self.aside().open_stake_afresh(id),
+            _ => self.aside().open_order_group_afresh(id),
         }
     }
 
     #[inline(never)]
-    fn open_stake_afresh(&mut self, id @ (account, _, market): StakeId) -> Location {
+    fn open_order_group_afresh(&mut self, id @ (account, _, market): OrderGroupId) -> Location {
         self.books.eviction.note_opening();
-        let (stake, position) = (self.books.stakes.find_or_open(id), self.accounts.position(account, market));
-        self.books.stakes.slab[stake].position = position;
-        Location::new(stake, position)
+        let (order_group, position) =
+            (self.books.order_groups.find_or_open(id), self.accounts.position(account, market));
+        self.books.order_groups.slab[order_group].position = position;
+        Location::new(order_group, position)
     }
 
-    /// Puts an order that will have this slot in its stake and behind its position.
+    /// Puts an order that will have this slot in its order group and behind its position. Returns both, and its cell.
     #[inline(never)]
-    fn join_stake(&mut self, order: &Resting, slot: Slot, guess: Slot) -> Location {
-        let mut location = self.open_stake(order.stake_id(), guess);
+    fn join_order_group(&mut self, order: &Resting, slot: Slot, guess: Slot) -> (Slot, Slot, Cell) {
+        let location = self.open_order_group(order.order_group_id(), guess);
         self.expose(&Resting { location, ..*order }, order.remaining.0.into());
-        location.cell = self.books.stakes.add(location.stake, order, slot);
-        location
+        (
+            location.order_group,
+            location.position,
+            self.books.order_groups.add(location.order_group, order, slot),
+        )
     }
 
     /// An order may go [unnetted](super::netting) only if it is not reduce-only, and its side of its position reaches no tier.
-    /// The caller must hold no slot of an empty stake or a blank position.
+    /// The caller must hold no slot of an empty order group or a blank position.
     #[inline(always)]
     pub(super) fn rest(&mut self, mut order: Resting, guesses: Guesses, may_go_unnetted: bool) -> Slot {
         let slot = self.books.orders.next_slot();
         let unnetted = if may_go_unnetted { self.join_basket(&order, slot) } else { None };
-        order.location = unnetted.unwrap_or_else(|| {
-            self.drop_idle_rows();
-            self.aside().join_stake(&{ order }, slot, guesses.stake)
-        });
+        order.location = match unnetted {
+            Some(location) => location,
+            None => {
+                self.drop_idle_rows();
+                let (order_group, position, cell) =
+                    self.aside().join_order_group(&{ order }, slot, guesses.order_group);
+                Location::in_cell(order_group, position, cell)
+            }
+        };
         order.location.enqueue(self.books.levels.add(&order, slot, guesses.level));
         self.books.orders.insert_by(guesses.hash, order);
         if order.reduce_only {
             self.books.reduce_only.add(&order, slot);
         }
         if order.is_quote() {
-            self.books.quotes.add(order.stake_id(), slot);
+            self.books.quotes.add(order.order_group_id(), slot);
         }
         slot
     }
@@ -77,18 +96,42 @@ impl Trading<'_> {
     pub fn unrest(&mut self, found: Sighting) -> Resting {
         let order = self.books.orders.remove_found(found);
         self.books.levels.remove(&order);
-        if self.books.stakes.remove(&order) {
-            self.books.stakes.tighten(&mut self.books.orders, order.stake());
-        }
-        self.expose(&order, -i64::from(order.remaining.0));
-        self.books.drop_notes(&order);
-        if order.reduce_only {
-            self.books.reduce_only.reduce(&{ order }, order.remaining);
-        }
-        if order.is_quote() {
-            self.books.quotes.remove(order.stake_id(), found.slot);
+        if self.release(&order, found.slot) {
+            self.books.order_groups.tighten(&mut self.books.orders, order.order_group());
         }
         order
+    }
+
+    /// Does the same for orders that have been [lifted](Books::lift), one table after another.
+    #[inline(always)]
+    pub fn unlink<'a>(&mut self, orders: impl Iterator<Item = (Sighting, &'a Resting)> + Clone) {
+        self.books.orders.forget_lifted(orders.clone());
+        for (_, order) in orders.clone() {
+            self.books.levels.remove(order);
+        }
+        let mut is_any_loose = false;
+        for (found, order) in orders.clone() {
+            is_any_loose |= self.release(order, found.slot);
+        }
+        // It moves an order group's other orders, so all must have left.
+        for (_, order) in orders.take_while(|_| is_any_loose) {
+            self.books.order_groups.tighten(&mut self.books.orders, order.order_group());
+        }
+    }
+
+    /// Undoes all that an order had beside its row and its level. True if its order group must then be tightened.
+    #[inline(always)]
+    fn release(&mut self, order: &Resting, slot: Slot) -> bool {
+        let is_loose = self.books.order_groups.remove(order);
+        self.expose(order, -i64::from(order.remaining.0));
+        self.books.drop_notes(order);
+        if order.reduce_only {
+            self.books.reduce_only.reduce(&{ *order }, order.remaining);
+        }
+        if order.is_quote() {
+            self.books.quotes.remove(order.order_group_id(), slot);
+        }
+        is_loose
     }
 
     /// Takes the order with this id off the books, or ends the stop. `None` if it was not there, or dead.
@@ -123,7 +166,7 @@ impl Trading<'_> {
         if order.place().0 != NONE {
             self.books.levels.reduce(&order, by);
         }
-        self.books.stakes.shrink(&order, by);
+        self.books.order_groups.shrink(&order, by);
         self.expose(&order, -i64::from(by.0));
         if order.reduce_only {
             self.books.reduce_only.reduce(&order, by);
@@ -164,14 +207,18 @@ impl Trading<'_> {
         agent: SenderId,
         terms: &GrantTerms,
     ) -> BTreeSet<MarketId> {
-        if terms.markets.is_empty() && !terms.supervises {
+        if terms.markets.is_empty() && !terms.supervises() {
             return BTreeSet::new();
         }
         self.net(account);
-        let stakes = self.stakes_in(Scope::of_agent(account, agent)).into_iter();
+        let order_groups = self.order_groups_in(Scope::of_agent(account, agent)).into_iter();
         let stops =
             self.books.stops_in(Scope::of_agent(account, agent)).0.into_iter().map(|it| it.order.market);
-        stakes.map(|((.., market), _)| market).chain(stops).filter(|&market| !terms.covers(market)).collect()
+        order_groups
+            .map(|((.., market), _)| market)
+            .chain(stops)
+            .filter(|&market| !terms.covers(market))
+            .collect()
     }
 
     #[inline(always)]
@@ -183,6 +230,13 @@ impl Trading<'_> {
 }
 
 impl Books {
+    /// Moves a live order from its row to `into`. Until it is [unlinked](Trading::unlink), nothing may use the books but
+    /// this and [`alive_at`](Self::alive_at).
+    #[inline(always)]
+    pub fn lift(&mut self, slot: Slot, into: &mut Option<Resting>) {
+        self.orders.lift(slot, into);
+    }
+
     /// And all else that is tied to it.
     #[inline(always)]
     pub(super) fn drop_notes(&mut self, order: &Resting) {
@@ -193,7 +247,7 @@ impl Books {
             self.stops.forget_firing(order.name());
             self.expiries.forget(order.name());
             if order.reduce_only {
-                self.exits.remove((order.stake_id(), order.key));
+                self.exits.remove((order.order_group_id(), order.key));
             }
         }
     }

@@ -103,14 +103,14 @@ impl Trading<'_> {
         if !self.access.any_overdue() || !self.books.searched_for_overdue.insert(scope) {
             return false;
         }
-        let stakes = self.stakes_in(scope).into_iter().map(|(id, _)| id);
+        let order_groups = self.order_groups_in(scope).into_iter().map(|(id, _)| id);
         let stops = self
             .books
             .stops_in(scope)
             .0
             .into_iter()
             .map(|it| (it.order.account, it.name.sender, it.order.market));
-        let overdue: BTreeSet<_> = stakes
+        let overdue: BTreeSet<_> = order_groups
             .chain(stops)
             .filter(|&(account, sender, _)| self.access.is_overdue(account, sender))
             .collect();
@@ -154,8 +154,8 @@ impl Books {
     pub fn is_dead(&self, order: &Resting) -> bool {
         self.sweeps.any()
             && match order.basket() {
-                Some(basket) => self.stakes.baskets[basket].is_dead,
-                None => self.stakes.slab[order.stake()].swept_by().is_some(),
+                Some(basket) => self.order_groups.baskets[basket].is_dead,
+                None => self.order_groups.slab[order.order_group()].swept_by().is_some(),
             }
     }
 

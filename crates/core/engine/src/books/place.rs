@@ -32,7 +32,8 @@ impl Trading<'_> {
         inherited: Size,
     ) -> Result<Effect, Rejection> {
         let Order { account, market, side, price, size, .. } = *order;
-        let has_headroom = inherited.0 == 0
+        let has_headroom = self.count_towards_total(sender, order)
+            && inherited.0 == 0
             && self.has_headroom(sender, order)
             && (!authority.is_limited
                 || self.aside().check_grant_limits(sender, &{ *order }, price, size).is_ok());
@@ -57,9 +58,18 @@ impl Trading<'_> {
             self.rest(order, guesses, true);
             return Ok(Effect::Placed { market, filled: Size(0), resting: size });
         }
-        self.aside().place_in_full(&{ *incoming }, (authority, guesses), priority, inherited, has_headroom)
+        // An effect that came from a call would keep the short way's in memory too, where its small fields stall the processor.
+        let (filled, resting) = self.aside().place_in_full(
+            &{ *incoming },
+            (authority, guesses),
+            priority,
+            inherited,
+            has_headroom,
+        )?;
+        Ok(Effect::Placed { market, filled, resting })
     }
 
+    /// Returns how much has filled, and how much rests.
     #[inline(never)]
     fn place_in_full(
         &mut self,
@@ -68,11 +78,11 @@ impl Trading<'_> {
         priority: Priority,
         inherited: Size,
         has_headroom: bool,
-    ) -> Result<Effect, Rejection> {
+    ) -> Result<(Size, Size), Rejection> {
         let OrderRef { sender, key } = name;
         let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
         if inherited.0 > 0 && inherited >= order.size {
-            return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
+            return Ok((Size(0), Size(0)));
         }
         self.drop_idle_rows();
         let position = self.position(account, market);
@@ -90,6 +100,7 @@ impl Trading<'_> {
             account,
             position,
             order: Some(name),
+            is_liquidation: false,
             market,
             side,
             limit: price,
@@ -163,7 +174,39 @@ impl Trading<'_> {
                 self.trim_reduce_only();
             }
         }
-        Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
+        Ok((Size(filled), rest.remaining))
+    }
+
+    /// Trades a reduce-only order that the venue has made for its account, in a market that is open. Returns the lots filled.
+    pub(super) fn take_for_account(&mut self, order: &Order) -> Result<u64, Rejection> {
+        let Order { account, market, side, self_trade, size, .. } = *order;
+        self.release_overdue_in(Scope::of_account(account));
+        self.net(account);
+        let position = self.position(account, market);
+        let (limit, checked) = (self.affordable_limit(order, position, order.price), self.checked(order));
+        self.accounts
+            .check_margin(self.markets, &checked, position, limit, size)
+            .map_err(|_| Rejection::Margin)?;
+        if self.any_passable() && self.crosses(order, limit) {
+            self.pass_front((market, side.opposite()), limit);
+        }
+        let (lots, is_liquidation) = (size.0.into(), false);
+        let taker = Taker {
+            account,
+            position,
+            order: None,
+            is_liquidation,
+            market,
+            side,
+            limit,
+            lots,
+            self_trade,
+            staying: None,
+        };
+        let reach = self.plan_take(order, &taker, |_| Ok(()))?;
+        self.carry_out(&taker);
+        self.follow_trades();
+        Ok(reach.lots)
     }
 
     /// Returns the limit that the order asks for, the one that its margin pays for, and what it may trade.
@@ -215,6 +258,9 @@ impl Trading<'_> {
         // A rejection removes no order, so nobody would pay for a closing order's long walk.
         if reach.lots < taker.lots && !reach.stopped && !(is_closing && steps > FREE_STEPS) {
             if_short(self)?;
+        }
+        if self.books.plan.is_over_budget && (is_whole || reach.lots == 0) {
+            return Err(Rejection::LossLimit);
         }
         if is_whole && reach.lots < taker.lots {
             self.block.meter.is_cut = reach.is_cut;
@@ -284,6 +330,9 @@ impl Trading<'_> {
         if authority.is_limited {
             self.check_grant_limits(sender, order, price, size)?;
         }
+        if self.access.grants().totals().has_limit(order.account) {
+            self.check_total_value(sender, order, size.0.into())?;
+        }
         let order = self.checked(order);
         let margin = self.accounts.check_margin(self.markets, &order, position, price, size);
         margin.map(|()| size).map_err(|shortfall| match shortfall {
@@ -306,9 +355,9 @@ impl Trading<'_> {
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let open = self.books.stakes.orders_on(order.account);
+        let open = self.books.order_groups.orders_on(order.account);
         let alive = self.books.orders.len() - self.books.sweeps.dead();
-        let has_room = open.max(self.books.stakes.orders_of(sender)) < MAX_OPEN_ORDERS
+        let has_room = open.max(self.books.order_groups.orders_of(sender)) < MAX_OPEN_ORDERS
             && has_room_for_order(open, alive, self.accounts.len());
         if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);

@@ -6,7 +6,7 @@ use tidewater_types::{AccountId, Key, MarketId, Order, SenderId, TimeInForce};
 
 use super::levels::{LevelId, level_id};
 use super::order::{Resting, order_id};
-use super::stakes::StakeId;
+use super::order_groups::OrderGroupId;
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::accounts::Accounts;
@@ -21,13 +21,13 @@ use crate::store::{Keyed, NONE, Sighting, Slab, Slot};
 pub struct Notes {
     /// The order that a cancel or a replace names, or that is being swept.
     pub named: Sighting,
-    stake: Sighting,
+    order_group: Sighting,
     level: Sighting,
     /// Of the message's own name, or 0.
     pub hash: u32,
     /// The account must be appraised.
     is_stale: bool,
-    /// It will most likely need its stake.
+    /// It will most likely need its order group.
     is_netted: bool,
     /// Its sender's authority must be looked up.
     has_grant: bool,
@@ -39,7 +39,7 @@ impl Default for Notes {
     fn default() -> Self {
         Self {
             named: Sighting::NONE,
-            stake: Sighting::NONE,
+            order_group: Sighting::NONE,
             level: Sighting::NONE,
             is_stale: false,
             hash: 0,
@@ -50,21 +50,21 @@ impl Default for Notes {
     }
 }
 
-/// Where an order's stake and level were found.
+/// Where an order's order group and level were found.
 #[derive(Clone, Copy)]
 pub struct Guesses {
-    pub stake: Slot,
+    pub order_group: Slot,
     pub level: Slot,
     /// Of its name, or 0.
     pub hash: u32,
 }
 
 impl Guesses {
-    pub const NONE: Self = Self { stake: NONE, level: NONE, hash: 0 };
+    pub const NONE: Self = Self { order_group: NONE, level: NONE, hash: 0 };
 
     #[inline(always)]
     pub fn of(notes: &Notes) -> Self {
-        Self { stake: notes.stake.slot, level: notes.level.slot, hash: notes.hash }
+        Self { order_group: notes.order_group.slot, level: notes.level.slot, hash: notes.hash }
     }
 }
 
@@ -110,11 +110,11 @@ impl Books {
     pub(super) fn prefetch_removal(&self, accounts: &Accounts, order: &Resting, step: usize) -> bool {
         if step == 0 {
             self.levels.prefetch_removal(order);
-            self.stakes.prefetch_counts(order.account, order.sender);
+            self.order_groups.prefetch_counts(order.account, order.sender);
             if let Some(basket) = order.basket() {
-                self.stakes.baskets.prefetch_row(basket);
+                self.order_groups.baskets.prefetch_start(basket);
             } else if let Some(position) = order.position() {
-                self.stakes.slab.prefetch_row(order.stake());
+                self.order_groups.slab.prefetch_row(order.order_group());
                 accounts.positions().prefetch_row(position);
                 accounts.prefetch_margin(order.account);
             }
@@ -122,18 +122,34 @@ impl Books {
                 self.notes.prefetch_index(self.notes.hash(order.name()));
             }
         } else if order.location.cell.is_linked()
-            && let Some(stake) = self.stakes.slab.get(order.stake())
+            && let Some(order_group) = self.order_groups.slab.get(order.order_group())
         {
-            stake.prefetch(order.location.cell);
+            order_group.prefetch(order.location.cell);
         }
         order.location.cell.is_linked()
     }
 
-    /// For an order that was found a while ago.
+    /// Starts loading the cell of the index in which an order with this hash is looked for.
     #[inline(always)]
-    pub fn prefetch_found(&self, Sighting { slot, hash }: Sighting) {
-        self.orders.prefetch_row(slot);
+    pub fn prefetch_name(&self, hash: u32) {
         self.orders.prefetch_index(hash);
+    }
+
+    /// Waits for that cell. A processor may drop a prefetch, and new orders would then wait for their cells one after another.
+    #[inline(always)]
+    pub fn fetch_name(&self, hash: u32) {
+        self.orders.fetch_index(hash);
+    }
+
+    /// A guess at that order's slot, once that cell has been loaded.
+    #[inline(always)]
+    pub fn glance(&self, hash: u32) -> Slot {
+        self.orders.glance(hash)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_row(&self, slot: Slot) {
+        self.orders.prefetch_row(slot);
     }
 }
 
@@ -160,7 +176,7 @@ impl Loader<'_> {
         match stage {
             0 => {
                 *hash = orders.hash(order_id(sender, key));
-                orders.prefetch_insertion_at(*hash);
+                orders.prefetch_index(*hash);
             }
             1 => {
                 *slot = orders.glance(*hash);
@@ -196,23 +212,23 @@ impl Loader<'_> {
         stage: usize,
         Notes { level, is_stale, is_netted, has_grant, has_tiers, .. }: &mut Notes,
     ) -> bool {
-        let Books { stakes, levels, orders, .. } = self.books;
+        let Books { order_groups, levels, orders, .. } = self.books;
         match stage {
             0 => {
                 if order.may_rest {
                     level.hash = look_up(&levels.slab, order.level);
                 }
-                stakes.prefetch_counts(account, sender);
+                order_groups.prefetch_counts(account, sender);
                 self.accounts.prefetch_margin(account);
                 self.markets.prefetch(market);
                 self.access.grants().prefetch_unrestricted(account);
             }
             1 => {
-                stakes.baskets.prefetch_row(stakes.basket_slot(account));
+                order_groups.baskets.prefetch_row(order_groups.basket_slot(account));
                 level.slot = if order.may_rest { levels.slab.glance(level.hash) } else { NONE };
                 levels.slab.prefetch_row(level.slot);
                 *is_stale = self.accounts.is_stale(self.markets, account);
-                *is_netted = stakes.is_netting(account) & order.may_rest;
+                *is_netted = order_groups.is_netting(account) & order.may_rest;
                 *has_grant = !self.access.grants().is_surely_unrestricted(account, sender);
                 *has_tiers =
                     usize::from(market.0) < self.markets.len() && self.markets.terms(market).has_tiers();
@@ -221,7 +237,7 @@ impl Loader<'_> {
                 orders.prefetch_insertion_at(order.hash);
                 orders.prefetch_free(order.ahead);
                 levels.prefetch_sides(market);
-                stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_insertion());
+                order_groups.basket_of(account).inspect(|basket| basket.orders.prefetch_insertion());
                 levels.slab.get(level.slot).inspect(|level| levels.queues.prefetch_end(level.orders));
             }
             _ => {}
@@ -232,12 +248,14 @@ impl Loader<'_> {
     /// Follows [`prefetch_order`](Self::prefetch_order) in stages 1 to 3.
     #[inline(never)]
     pub fn prefetch_unusual(self, order: &Placing, stage: usize, notes: &mut Notes) {
-        let (&Placing { account, sender, market, .. }, Books { stakes, .. }) = (order, self.books);
-        if notes.is_stale {
+        let (&Placing { account, sender, market, .. }, Books { order_groups, .. }) = (order, self.books);
+        // A loss limit goes by the exact equity.
+        if notes.is_stale || order.may_take && self.access.grants().losses().is_watched(account) {
             self.accounts.prefetch_appraisal(account, stage);
         }
         if order.may_take && stage < 3 {
             self.accounts.prefetch_position(account, market, stage - 1);
+            self.access.grants().losses().prefetch_on(account, stage - 1);
         }
         if notes.has_tiers && stage > 1 {
             self.prefetch_lots(order, stage - 2);
@@ -245,22 +263,22 @@ impl Loader<'_> {
         if notes.has_grant {
             self.prefetch_grant(order, stage);
         }
-        let (id, stake) = ((account, sender, market), &mut notes.stake);
+        let (id, order_group) = ((account, sender, market), &mut notes.order_group);
         match stage {
             _ if !notes.is_netted => {}
-            1 => stake.hash = look_up(&stakes.slab, id),
+            1 => order_group.hash = look_up(&order_groups.slab, id),
             2 => {
-                stake.slot = guess(&stakes.slab, stake.hash);
-                if stake.slot == NONE {
-                    stakes.prefetch_opening(self.accounts, id, 0);
+                order_group.slot = guess(&order_groups.slab, order_group.hash);
+                if order_group.slot == NONE {
+                    order_groups.prefetch_opening(self.accounts, id, 0);
                 }
             }
-            _ => match stakes.slab.get(stake.slot) {
-                Some(stake) => {
-                    self.accounts.positions().prefetch_row(stake.position);
-                    stake.prefetch_insertion();
+            _ => match order_groups.slab.get(order_group.slot) {
+                Some(order_group) => {
+                    self.accounts.positions().prefetch_row(order_group.position);
+                    order_group.prefetch_insertion();
                 }
-                None => stakes.prefetch_opening(self.accounts, id, 1),
+                None => order_groups.prefetch_opening(self.accounts, id, 1),
             },
         }
     }
@@ -312,7 +330,7 @@ impl Loader<'_> {
             look_up(positions, (account, market));
         } else {
             positions.prefetch_row(positions.glance(positions.hash((account, market))));
-            self.books.stakes.basket_of(account).inspect(|basket| basket.orders.prefetch_all());
+            self.books.order_groups.basket_of(account).inspect(|basket| basket.orders.prefetch_all());
         }
     }
 
@@ -359,27 +377,27 @@ impl Prefetch<Trading<'_>> for Restored {
     }
 }
 
-/// Orders that are being netted, and share a stake.
+/// Orders that are being netted, and share an order group.
 pub struct Netted<'a>(pub &'a [(Slot, Resting)]);
 
 impl Prefetch<Trading<'_>> for Netted<'_> {
     type Notes = Sighting;
 
     #[inline(always)]
-    fn prefetch(&self, Trading { accounts, books, .. }: &Trading, stage: usize, stake: &mut Sighting) {
-        let (Books { stakes, .. }, (_, order)) = (&**books, &self.0[0]);
+    fn prefetch(&self, Trading { accounts, books, .. }: &Trading, stage: usize, order_group: &mut Sighting) {
+        let (Books { order_groups, .. }, (_, order)) = (&**books, &self.0[0]);
         match stage {
             0 => {
-                stake.hash = look_up(&stakes.slab, order.stake_id());
-                stakes.prefetch_counts(order.account, order.sender);
-                stakes.prefetch_opening(accounts, order.stake_id(), 0);
+                order_group.hash = look_up(&order_groups.slab, order.order_group_id());
+                order_groups.prefetch_counts(order.account, order.sender);
+                order_groups.prefetch_opening(accounts, order.order_group_id(), 0);
                 accounts.prefetch_margin(order.account);
             }
             1 => {
-                stake.slot = guess(&stakes.slab, stake.hash);
-                stakes.prefetch_opening(accounts, order.stake_id(), 1);
+                order_group.slot = guess(&order_groups.slab, order_group.hash);
+                order_groups.prefetch_opening(accounts, order.order_group_id(), 1);
             }
-            2 => _ = stakes.slab.get(stake.slot).inspect(|it| it.prefetch_insertion()),
+            2 => _ = order_groups.slab.get(order_group.slot).inspect(|it| it.prefetch_insertion()),
             _ => {}
         }
     }
@@ -401,21 +419,23 @@ impl Prefetch<Trading<'_>> for Slot {
     }
 }
 
-/// A stake that a sweep kills. It has just been read.
-impl Prefetch<Trading<'_>> for (StakeId, Slot) {
+/// An order group that a sweep kills. It has just been read.
+impl Prefetch<Trading<'_>> for (OrderGroupId, Slot) {
     type Notes = ();
 
     #[inline(always)]
     fn prefetch(&self, Trading { books, accounts, .. }: &Trading, stage: usize, _: &mut ()) {
         let &(id @ (account, ..), slot) = self;
         if stage == 0 {
-            books.stakes.slab.prefetch_row(slot);
-            look_up(&books.stakes.slab, id);
+            books.order_groups.slab.prefetch_row(slot);
+            look_up(&books.order_groups.slab, id);
             accounts.prefetch_margin(account);
         } else if stage == 2 {
-            match &books.stakes.slab[slot] {
-                stake if stake.is_of_basket() => _ = look_up(&books.stakes.baskets, account),
-                stake => accounts.positions().prefetch_row(stake.position),
+            match &books.order_groups.slab[slot] {
+                order_group if order_group.is_of_basket() => {
+                    _ = look_up(&books.order_groups.baskets, account)
+                }
+                order_group => accounts.positions().prefetch_row(order_group.position),
             }
         }
     }

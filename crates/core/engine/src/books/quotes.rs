@@ -1,4 +1,4 @@
-//! Finds the orders of a mass quote, without reading the others of their stake.
+//! Finds the orders of a mass quote, without reading the others of their order group.
 
 use std::collections::BTreeMap;
 
@@ -7,36 +7,36 @@ use tidewater_types::orders::QuoteSlot;
 
 use super::Books;
 use super::order::Resting;
-use super::stakes::StakeId;
+use super::order_groups::OrderGroupId;
 use crate::store::Slot;
 
-/// The live quotes of each stake that has any: at most 64. Derived from the orders.
+/// The live quotes of each order group that has any: at most 64. Derived from the orders.
 #[derive(Default)]
-pub struct Quotes(HashMap<StakeId, Vec<Slot>>);
+pub struct Quotes(HashMap<OrderGroupId, Vec<Slot>>);
 
 impl Quotes {
     #[inline(never)]
-    pub fn add(&mut self, stake: StakeId, slot: Slot) {
-        self.0.entry(stake).or_default().push(slot);
+    pub fn add(&mut self, order_group: OrderGroupId, slot: Slot) {
+        self.0.entry(order_group).or_default().push(slot);
     }
 
     #[inline(never)]
-    pub fn remove(&mut self, stake: StakeId, slot: Slot) {
-        let slots = self.0.get_mut(&stake).expect("the quote rests");
+    pub fn remove(&mut self, order_group: OrderGroupId, slot: Slot) {
+        let slots = self.0.get_mut(&order_group).expect("the quote rests");
         slots.swap_remove(slots.iter().position(|&held| held == slot).expect("the quote rests"));
         if slots.is_empty() {
-            self.0.remove(&stake);
+            self.0.remove(&order_group);
         }
     }
 
-    pub fn forget(&mut self, stake: StakeId) {
-        self.0.remove(&stake);
+    pub fn forget(&mut self, order_group: OrderGroupId) {
+        self.0.remove(&order_group);
     }
 }
 
 impl Books {
-    pub fn quotes_of(&self, stake: StakeId) -> BTreeMap<QuoteSlot, Resting> {
-        let quotes = self.orders.load_each(self.quotes.0.get(&stake).map_or(&[], Vec::as_slice));
+    pub fn quotes_of(&self, order_group: OrderGroupId) -> BTreeMap<QuoteSlot, Resting> {
+        let quotes = self.orders.load_each(self.quotes.0.get(&order_group).map_or(&[], Vec::as_slice));
         quotes.map(|(_, &order)| (QuoteSlot::of(order.key).expect("it is a quote"), order)).collect()
     }
 }

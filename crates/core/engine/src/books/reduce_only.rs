@@ -12,7 +12,7 @@ use tidewater_types::{AccountId, MarketId, SenderId, Side, Size};
 
 use super::levels::rank;
 use super::order::Resting;
-use super::stakes::StakeId;
+use super::order_groups::OrderGroupId;
 use super::ticks::Priority;
 use super::{Books, Trading};
 use crate::accounts::closable;
@@ -68,9 +68,9 @@ impl ReduceOnlyOrders {
         self.subtract(group(order), order.sender, by.0.into());
     }
 
-    /// Call when a sweep kills the stake.
+    /// Call when a sweep kills the order group.
     #[inline]
-    pub fn kill(&mut self, (account, sender, market): StakeId, side: Side) {
+    pub fn kill(&mut self, (account, sender, market): OrderGroupId, side: Side) {
         if let Some(&lots) = self.parts.get(&((account, market, side), sender)) {
             self.subtract((account, market, side), sender, lots);
         }

@@ -54,6 +54,7 @@ impl Books {
         visit("expiries", &mut self.expiries.table);
         visit("passed_expiries", self.expiries.passed.section());
         visit("self_trades", &mut self.self_trades);
+        self.closings.sections(visit);
     }
 }
 
@@ -63,14 +64,15 @@ impl Trading<'_> {
         self.books.fit(self.access, self.accounts);
         self.markets.ids().for_each(|_| self.books.add_market());
         self.books.exits.derive();
-        // A sweep's dead go back before any later orders, whose stakes they would share.
+        self.books.closings.derive();
+        // A sweep's dead go back before any later orders, whose order groups they would share.
         let saved = mem::take(&mut self.books.unplaced);
         let killer = |order| self.books.sweeps.killer_of(order, self.books.is_exit(order));
         let turn = |order| (killer(order).unwrap_or(ALIVE), order.priority, order);
         let mut in_turn = Vec::from_iter(saved.iter().map(turn));
         in_turn.sort_unstable_by_key(|&(sweep, priority, _)| (sweep, priority));
         for group in in_turn.chunk_by(|one, next| one.0 == next.0) {
-            let (sweep, mut stakes) = (group[0].0, Vec::new());
+            let (sweep, mut order_groups) = (group[0].0, Vec::new());
             for run in group.chunks(RESTORED_AT_ONCE) {
                 let orders = Vec::from_iter(run.iter().map(|&(.., &order)| Restored(order)));
                 pipeline(self, &orders, |trading, _, &Restored(order), notes| {
@@ -80,13 +82,13 @@ impl Trading<'_> {
                         Guesses::of(notes),
                         sweep == ALIVE && !order.reduce_only && !has_tiers,
                     );
-                    let stake = trading.books.orders[slot].stake();
-                    if sweep != ALIVE && trading.books.stakes.slab[stake].netted() == 1 {
-                        stakes.push(stake);
+                    let order_group = trading.books.orders[slot].order_group();
+                    if sweep != ALIVE && trading.books.order_groups.slab[order_group].netted() == 1 {
+                        order_groups.push(order_group);
                     }
                 });
             }
-            stakes.into_iter().for_each(|stake| self.kill(stake, sweep));
+            order_groups.into_iter().for_each(|order_group| self.kill(order_group, sweep));
         }
         let books = &mut *self.books;
         books.labels = Labels::restore(mem::take(&mut books.labels.table));

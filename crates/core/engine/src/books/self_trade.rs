@@ -57,7 +57,7 @@ impl Trading<'_> {
     /// The owner with none of whose accounts the taker may trade. A liquidation is not its choice.
     #[inline]
     pub(super) fn barred_owner(&self, taker: &Taker) -> Option<SenderId> {
-        taker.order.filter(|_| self.books.self_trades.len() > 0)?;
+        (!taker.is_liquidation && self.books.self_trades.len() > 0).then_some(())?;
         let choice = self.books.self_trades.by_id(self.accounts.owner(taker.account).ok()?)?;
         choice.across_accounts.then_some(choice.owner)
     }

@@ -1,6 +1,6 @@
 //! Sweeps: cancel-alls, revocations, expiries, dead-man switches and all else that ends a whole scope of orders.
 //!
-//! A small sweep removes its orders at once. A large one reads no order: it kills the [stakes](super::stakes) in its
+//! A small sweep removes its orders at once. A large one reads no order: it kills the [order groups](super::order_groups) in its
 //! scope, which makes their orders *dead*. None of them fills, turns an order away or holds margin, and no later sweep
 //! counts them. Commits [clear](clearing) them in slices, and an order that meets them on the book [passes](passing) them.
 
@@ -30,26 +30,29 @@ impl Trading<'_> {
     }
 
     fn sweep_orders(&mut self, scope: Scope, cause: Removal) -> usize {
-        let most = self.books.stakes.most_in(scope) as usize;
+        let most = self.books.order_groups.most_in(scope) as usize;
         if most == 0 {
             return 0;
         }
         // For the orders among which those in the scope must be picked out.
         self.block.meter.steps += if scope.is_whole() { 0 } else { most / ORDERS_PER_SEARCH_STEP };
-        let mut stakes = self.stakes_in(scope);
-        let spared = stakes.iter().take_while(|_| cause.spares_exits() && !self.books.exits.is_empty());
+        let mut order_groups = self.order_groups_in(scope);
+        let spared = order_groups.iter().take_while(|_| cause.spares_exits() && !self.books.exits.is_empty());
         let exits = Vec::from_iter(spared.flat_map(|&(id, _)| self.books.exits_of(id)));
-        let all: u32 = stakes.iter().map(|&(_, slot)| self.books.len_of_stake(slot)).sum();
+        let all: u32 = order_groups.iter().map(|&(_, slot)| self.books.len_of_order_group(slot)).sum();
         let orders = all - exits.len() as u32;
         if orders > self.books.pace.small_sweep {
             let sweep = self.books.sweeps.begin(scope, cause, self.books.ticks.cut(), orders);
             self.block.record(&self.books.sweeps.record(sweep));
             self.sparing(&exits, |trading| {
-                stakes.retain(|&(_, slot)| exits.is_empty() || trading.books.len_of_stake(slot) > 0);
-                pipeline(trading, &stakes, |trading, _, &(_, stake), _| trading.kill(stake, sweep));
+                order_groups
+                    .retain(|&(_, slot)| exits.is_empty() || trading.books.len_of_order_group(slot) > 0);
+                pipeline(trading, &order_groups, |trading, _, &(_, order_group), _| {
+                    trading.kill(order_group, sweep)
+                });
             });
         } else {
-            let mut slots = self.books.orders_in(&Vec::from_iter(stakes.iter().map(|it| it.1)));
+            let mut slots = self.books.orders_in(&Vec::from_iter(order_groups.iter().map(|it| it.1)));
             self.books.sort_for_removal(&mut slots);
             slots.retain(|&slot| exits.is_empty() || !self.books.is_exit(&self.books.orders[slot]));
             self.remove_rows(&slots, cause);
@@ -57,15 +60,15 @@ impl Trading<'_> {
         orders as usize
     }
 
-    /// Gives a stake to the sweep with this number.
+    /// Gives an order group to the sweep with this number.
     pub(super) fn kill(&mut self, slot: Slot, sweep: u64) {
-        let stake = self.books.stakes.kill(slot, sweep);
-        for side in [Side::Buy, Side::Sell].into_iter().filter(|_| !stake.is_of_basket()) {
-            self.accounts.expose(self.markets, stake.position, side, -stake.lots(side));
-            self.books.reduce_only.kill(stake.id(), side);
+        let order_group = self.books.order_groups.kill(slot, sweep);
+        for side in [Side::Buy, Side::Sell].into_iter().filter(|_| !order_group.is_of_basket()) {
+            self.accounts.expose(self.markets, order_group.position, side, -order_group.lots(side));
+            self.books.reduce_only.kill(order_group.id(), side);
         }
-        self.books.quotes.forget(stake.id());
-        self.books.sweeps.add_stake(sweep, stake.id(), slot);
+        self.books.quotes.forget(order_group.id());
+        self.books.sweeps.add_order_group(sweep, order_group.id(), slot);
     }
 
     /// Any that is dead gets the cause of its own sweep.
@@ -78,25 +81,30 @@ impl Trading<'_> {
 }
 
 impl Books {
-    fn len_of_stake(&self, slot: Slot) -> u32 {
-        self.stakes.len_of(&self.stakes.slab[slot])
+    fn len_of_order_group(&self, slot: Slot) -> u32 {
+        self.order_groups.len_of(&self.order_groups.slab[slot])
     }
 
     /// In no order.
-    fn orders_in(&self, stakes: &[Slot]) -> Vec<Slot> {
-        let stakes = || stakes.iter().map(|&slot| &self.stakes.slab[slot]);
-        stakes().for_each(|stake| stake.prefetch(Default::default()));
-        stakes().flat_map(|stake| self.stakes.orders_in(stake)).collect()
+    fn orders_in(&self, order_groups: &[Slot]) -> Vec<Slot> {
+        let order_groups = || order_groups.iter().map(|&slot| &self.order_groups.slab[slot]);
+        order_groups().for_each(|order_group| order_group.prefetch(Default::default()));
+        order_groups().flat_map(|order_group| self.order_groups.orders_in(order_group)).collect()
     }
 
     /// By account, sender, market and key.
     fn sort_for_removal(&self, slots: &mut Vec<Slot>) {
+        // Of the key this has only the time, so that it is one number, which compares with no branch.
         let rank = |(slot, order): (Slot, &Resting)| {
-            let (account, sender, market) = order.stake_id();
-            ((pair(account.0, sender.0), market, order.key.as_u128()), slot)
+            let (account, sender, market) = order.order_group_id();
+            let low = u64::from(market.0) << 48 | order.key.created();
+            (u128::from(pair(account.0, sender.0)) << 64 | u128::from(low), slot)
         };
         let mut ranked = Vec::from_iter(self.orders.load_each(slots).map(rank));
         ranked.sort_unstable_by_key(|&(rank, _)| rank);
+        for tied in ranked.chunk_by_mut(|one, next| one.0 == next.0).filter(|it| it.len() > 1) {
+            tied.sort_unstable_by_key(|&(_, slot)| self.orders[slot].key.as_u128());
+        }
         *slots = ranked.into_iter().map(|(_, slot)| slot).collect();
     }
 }

@@ -13,7 +13,8 @@ use super::Books;
 use super::levels::Level;
 use super::netting::OpenLots;
 use super::order::Resting;
-use super::stakes::Stake;
+use super::order_groups::OrderGroup;
+use super::total_value::Exposure;
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::markets::Markets;
@@ -31,15 +32,15 @@ impl Books {
         after: Option<OrderRef>,
         page: usize,
     ) -> (Vec<OpenOrder>, bool) {
-        let mut stakes = self.stakes.of_account(account);
-        stakes.retain(|it| {
+        let mut order_groups = self.order_groups.of_account(account);
+        order_groups.retain(|it| {
             (!access.is_overdue(account, it.sender) || self.spared(access, it).next().is_some())
                 && after.is_none_or(|after| it.sender >= after.sender)
         });
-        stakes.sort_unstable_by_key(|stake| stake.sender);
-        let senders = stakes.chunk_by(|one, next| one.sender == next.sender);
+        order_groups.sort_unstable_by_key(|order_group| order_group.sender);
+        let senders = order_groups.chunk_by(|one, next| one.sender == next.sender);
         let mut later = senders
-            .flat_map(|stakes| self.by_key_after(stakes, after))
+            .flat_map(|order_groups| self.by_key_after(order_groups, after))
             .filter(|it| !self.is_ended(access, it) && !self.expiries.is_overdue(it));
         let mut orders: Vec<OpenOrder> = Vec::new();
         while (orders.len() < page || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
@@ -52,7 +53,7 @@ impl Books {
 
     /// The most orders that a page of the account's reads.
     pub fn rows_on(&self, account: AccountId) -> usize {
-        self.stakes.orders_on(account) as usize
+        self.order_groups.orders_on(account) as usize
     }
 
     /// The most orders that are read to find those of the account that are overdue.
@@ -60,9 +61,14 @@ impl Books {
         if self.expiries.any_overdue() || access.any_overdue() { self.rows_on(account) } else { 0 }
     }
 
-    /// Of one sender's stakes. Only those that are taken are sorted.
-    fn by_key_after(&self, stakes: &[&Stake], after: Option<OrderRef>) -> impl Iterator<Item = &Resting> {
-        let slots: Vec<Slot> = stakes.iter().flat_map(|stake| self.stakes.orders_in(stake)).collect();
+    /// Of one sender's order groups. Only those that are taken are sorted.
+    fn by_key_after(
+        &self,
+        order_groups: &[&OrderGroup],
+        after: Option<OrderRef>,
+    ) -> impl Iterator<Item = &Resting> {
+        let slots: Vec<Slot> =
+            order_groups.iter().flat_map(|order_group| self.order_groups.orders_in(order_group)).collect();
         let later = self.orders.load_each(&slots).enumerate().filter(|(_, (_, it))| Some(it.name()) > after);
         let mut heap: BinaryHeap<_> = later.map(|(at, (_, it))| Reverse((it.key.as_u128(), at))).collect();
         iter::from_fn(move || heap.pop().map(|Reverse((_, at))| &self.orders[slots[at]]))
@@ -74,48 +80,70 @@ impl Books {
         (markets, accounts, access): (&Markets, &Accounts, &Access),
         account: AccountId,
     ) -> i128 {
+        -self.unbooked_lots(access, account).added_margin((accounts, markets), account)
+    }
+
+    pub fn exposure(&self, (accounts, access): (&Accounts, &Access), account: AccountId) -> Exposure {
+        Exposure::new(accounts, account, self.unbooked_lots(access, account).by_market())
+    }
+
+    /// The lots of the account's unnetted orders, less those of its overdue ones.
+    fn unbooked_lots(&self, access: &Access, account: AccountId) -> OpenLots {
         let mut changes = OpenLots::default();
-        if self.stakes.basket_of(account).is_some_and(|basket| !access.is_overdue(account, basket.sender)) {
+        if self
+            .order_groups
+            .basket_of(account)
+            .is_some_and(|basket| !access.is_overdue(account, basket.sender))
+        {
             changes.add_unnetted(self, account);
         }
-        for stake in self.overdue_on(access, account).filter(|stake| !stake.is_of_basket()) {
+        for order_group in self.overdue_on(access, account).filter(|order_group| !order_group.is_of_basket())
+        {
             for side in [Side::Buy, Side::Sell] {
-                changes.add(stake.market, side as usize, -stake.lots(side));
+                changes.add(order_group.market, side as usize, -order_group.lots(side));
             }
-            for exit in self.spared(access, stake) {
-                changes.add(stake.market, exit.side as usize, exit.remaining.0.into());
+            for exit in self.spared(access, order_group) {
+                changes.add(order_group.market, exit.side as usize, exit.remaining.0.into());
             }
         }
         for order in self.expired_on(access, account) {
             changes.add(order.market, order.side as usize, -i64::from(order.remaining.0));
         }
-        -changes.added_margin((accounts, markets), account)
+        changes
     }
 
     pub fn count_open(&self, access: &Access, account: AccountId) -> u32 {
         let ended = self
             .overdue_on(access, account)
-            .map(|it| self.stakes.len_of(it) - self.spared(access, it).count() as u32);
-        self.stakes.orders_on(account) - ended.sum::<u32>() - self.expired_on(access, account).count() as u32
+            .map(|it| self.order_groups.len_of(it) - self.spared(access, it).count() as u32);
+        self.order_groups.orders_on(account)
+            - ended.sum::<u32>()
+            - self.expired_on(access, account).count() as u32
     }
 
     /// Those that only their own expiries have ended.
     fn expired_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Resting> {
-        let stakes = if self.expiries.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
-        let orders =
-            stakes.into_iter().flat_map(|stake| self.stakes.orders_in(stake)).map(|slot| &self.orders[slot]);
+        let order_groups =
+            if self.expiries.any_overdue() { self.order_groups.of_account(account) } else { Vec::new() };
+        let orders = order_groups
+            .into_iter()
+            .flat_map(|order_group| self.order_groups.orders_in(order_group))
+            .map(|slot| &self.orders[slot]);
         orders.filter(|it| self.expiries.is_overdue(it) && !self.is_ended(access, it))
     }
 
-    /// The orders of an overdue stake that its timers will leave.
-    fn spared(&self, access: &Access, stake: &Stake) -> impl Iterator<Item = &Resting> {
-        self.exits_of(stake.id()).map(|slot| &self.orders[slot]).filter(|it| self.outlives_timers(access, it))
+    /// The orders of an overdue order group that its timers will leave.
+    fn spared(&self, access: &Access, order_group: &OrderGroup) -> impl Iterator<Item = &Resting> {
+        self.exits_of(order_group.id())
+            .map(|slot| &self.orders[slot])
+            .filter(|it| self.outlives_timers(access, it))
     }
 
     /// In no order.
-    fn overdue_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Stake> {
-        let stakes = if access.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
-        stakes.into_iter().filter(move |stake| access.is_overdue(account, stake.sender))
+    fn overdue_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &OrderGroup> {
+        let order_groups =
+            if access.any_overdue() { self.order_groups.of_account(account) } else { Vec::new() };
+        order_groups.into_iter().filter(move |order_group| access.is_overdue(account, order_group.sender))
     }
 
     pub(super) fn are_all_live(&self, access: &Access) -> bool {

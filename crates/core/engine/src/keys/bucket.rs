@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::{Fate, Height, Key, Outcome, SenderId};
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis};
 
 use super::index::{KeyIndex, Vacancy};
 use super::name_id;
@@ -44,6 +44,13 @@ impl Bucket {
     pub fn find_by(&self, hash: u32, sender: SenderId, key: Key) -> Result<u32, Vacancy> {
         let is_it = |slot: u32| self.rows[slot].name() == Name::new(sender, key);
         self.index.find(or_hash_of(hash, name_id(sender, key)), is_it)
+    }
+
+    /// See [`Keys::opening`](super::Keys::opening).
+    #[inline(always)]
+    pub fn opening(&self, key: Key, hash: u32, now: UnixMillis) -> Option<Vacancy> {
+        (key.deadline() >= now).then_some(())?;
+        self.index.find(hash, |_| true).err()
     }
 
     fn find_row(&self, row: &KeyRow) -> Result<u32, Vacancy> {

@@ -79,12 +79,16 @@ impl Table {
     }
 
     #[inline(always)]
-    fn prefetch(&self, hash: u32) -> usize {
+    fn prefetch(&self, hash: u32) {
         let home = self.groups.as_ptr().wrapping_add(self.home(hash));
         prefetch(home);
         // A search that overflows goes on there.
         prefetch(home.wrapping_add(1));
-        home.addr()
+    }
+
+    #[inline(always)]
+    fn fetch(&self, hash: u32) {
+        std::hint::black_box(self.groups[self.home(hash)].0[0]);
     }
 }
 
@@ -125,13 +129,21 @@ impl KeyIndex {
         }
     }
 
-    /// Returns the address of the cells in which a new key belongs.
     #[inline(always)]
-    pub fn prefetch(&self, hash: u32) -> usize {
+    pub fn prefetch(&self, hash: u32) {
         for table in &self.full {
             table.prefetch(hash);
         }
-        self.newest.prefetch(hash)
+        self.newest.prefetch(hash);
+    }
+
+    /// Follows [`prefetch`](Self::prefetch), and waits for what that has not brought.
+    #[inline(always)]
+    pub fn fetch(&self, hash: u32) {
+        for table in &self.full {
+            table.fetch(hash);
+        }
+        self.newest.fetch(hash);
     }
 
     #[cold]

@@ -4,6 +4,7 @@
 //! costs nothing per key.
 
 mod bucket;
+mod claims;
 mod index;
 mod retired;
 mod row;
@@ -18,17 +19,21 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{AccountId, Fate, Height, Key, Order, Outcome, SenderId, Side, UnixMillis, codec};
 
 use self::bucket::{BUCKET_MS, Bucket, bucket_number};
-use self::index::Vacancy;
+use self::index::{KeyIndex, Vacancy};
 pub use self::retired::RetiredKeys;
 use self::row::{KeyRow, Name, Stage};
 use self::stranded::Stranded;
 use self::takes::Takes;
 use crate::clock::Clock;
 use crate::limits::KEY_GRACE_MS;
-use crate::store::{Table, Visit};
+use crate::pipeline::Prefetch;
+use crate::store::{Table, Visit, hash_of};
 
 /// A new bucket expects as many keys as the fullest of this many before it.
 const SIZING_BUCKETS: usize = 12;
+
+/// A key that is older than this at its commit may well be a retry, and so have a row.
+const FRESH_MS: u64 = 100;
 
 /// A key that is committed and has no outcome yet. Good until the first seal after its deadline.
 #[derive(Clone, Copy, Default)]
@@ -165,8 +170,8 @@ impl Keys {
     /// `None` unless the key is surely new and in time, and its bucket open. `hash` is that of its [`name_id`]. It reads no row.
     #[inline(always)]
     pub fn opening(&self, key: Key, hash: u32, now: UnixMillis) -> Option<Opening> {
-        let place = self.place(bucket_number(key)).ok().filter(|_| key.deadline() >= now)?;
-        Some(Opening(place, self.buckets[place].index.find(hash, |_| true).err()?))
+        let place = self.place(bucket_number(key)).ok()?;
+        Some(Opening(place, self.buckets[place].opening(key, hash, now)?))
     }
 
     /// Claims a key and settles it, in one step.
@@ -309,18 +314,36 @@ impl Keys {
         }
     }
 
-    /// Also notes the address of what it loads for each. Keys that come together mostly share a bucket.
     #[inline(always)]
-    pub fn prefetch_each<'a>(&self, probes: impl Iterator<Item = (Probe, &'a mut usize)>) {
-        let mut last: Option<&Bucket> = None;
-        for (Probe { created, hash }, address) in probes {
-            if last.is_none_or(|it| it.number != created / BUCKET_MS) {
-                last = self.place(created / BUCKET_MS).ok().map(|place| &self.buckets[place]);
+    pub fn prefetch_each(&self, probes: impl Iterator<Item = Probe>) {
+        self.with_indexes(probes, KeyIndex::prefetch);
+    }
+
+    /// Follows that. A processor may drop a prefetch, and claims would then wait for their cells one after another.
+    #[inline(always)]
+    pub fn fetch_each(&self, probes: impl Iterator<Item = Probe>) {
+        self.with_indexes(probes, KeyIndex::fetch);
+    }
+
+    /// Keys that come together mostly share a bucket.
+    #[inline(always)]
+    fn with_indexes(&self, probes: impl Iterator<Item = Probe>, load: impl Fn(&KeyIndex, u32)) {
+        let (mut number, mut index) = (u64::MAX, None);
+        for Probe { created, hash } in probes {
+            if number != created / BUCKET_MS {
+                number = created / BUCKET_MS;
+                index = self.place(number).ok().map(|place| &self.buckets[place].index);
             }
-            if let Some(bucket) = last {
-                *address = bucket.index.prefetch(hash);
+            if let Some(index) = index {
+                load(index, hash);
             }
         }
+    }
+
+    /// Follows that, for the rows of those keys that may be retries.
+    #[inline(always)]
+    pub fn prefetch_retried(&self, probes: impl Iterator<Item = Probe>, now: UnixMillis) {
+        probes.filter(|it| it.created + FRESH_MS < now).for_each(|it| self.prefetch_row(it));
     }
 
     /// For a key whose cell of the index has been loaded.
@@ -336,5 +359,22 @@ impl Keys {
     #[inline(always)]
     pub fn prefetch_ticket(&self, ticket: Ticket) {
         self.buckets[self.place_of(ticket)].rows.prefetch(ticket.slot);
+    }
+}
+
+/// A key whose fate is asked for.
+impl Prefetch<&Keys> for (SenderId, Key) {
+    /// The hash of its name.
+    type Notes = u32;
+
+    #[inline(always)]
+    fn prefetch(&self, keys: &&Keys, stage: usize, hash: &mut u32) {
+        let &(sender, key) = self;
+        match stage {
+            0 => *hash = hash_of(name_id(sender, key)),
+            1 => keys.prefetch(Probe::new(key, *hash)),
+            2 => keys.prefetch_row(Probe::new(key, *hash)),
+            _ => {}
+        }
     }
 }

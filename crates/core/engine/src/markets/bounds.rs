@@ -38,6 +38,11 @@ impl Bounds {
         self.worth - lots.signum() * (self.worth / LEEWAY)
     }
 
+    #[inline(always)]
+    pub fn most_worth(&self) -> i64 {
+        self.worst_worth(-1)
+    }
+
     pub fn hold(&self, market: &Market) -> bool {
         (worth(market) - self.worth).abs() <= self.worth / LEEWAY && margin(market) <= self.most_margin
     }

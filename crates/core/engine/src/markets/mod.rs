@@ -197,7 +197,7 @@ impl Markets {
             return Err(Rejection::OutOfRange);
         }
         let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), marked_at)?;
-        // Clients may write a symbol in any case, so a twin would take another market's orders.
+        // Clients may write a symbol in any case, so a second with the same letters would take another market's orders.
         if self.table.iter().any(|listed| listed.spec.symbol.eq_ignore_ascii_case(&spec.symbol)) {
             return Err(Rejection::AlreadyExists);
         }

@@ -78,7 +78,7 @@ impl Engine {
             }
             Admin::Credit { account, amount, ref reference } => {
                 self.check_unpaid(reference, admin)?;
-                self.ledger().deposit(account, amount)?;
+                self.deposit(account, amount)?;
                 self.record_payment(reference, Some(account), amount);
             }
             Admin::Reverse { ref reference } => self.reverse(self.reference(reference).hash)?,
@@ -214,6 +214,7 @@ impl Engine {
         let (account, payment) = self.reversible(reference)?;
         self.check_free(account, payment.amount)?;
         self.ledger().pay_out(account, payment.amount, Cause::Reversal);
+        self.access.losses_mut().note_transfer(account, -payment.amount.0);
         self.access.record_payment(reference, Payment { reversed: Some(self.block.height()), ..payment });
         Ok(())
     }

@@ -4,15 +4,19 @@ use tidewater_policy::planted::{Bug, refuses_at_random};
 use tidewater_shares::{Offer, Throttle};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::attempt::Attempt;
-use tidewater_types::batch::Routed;
+use tidewater_types::batch::{Plain, PlainBytes, Routed};
 use tidewater_types::block::OrderRef;
 use tidewater_types::peer::Refused;
 use tidewater_types::stamp::Stamp;
-use tidewater_types::{Class, Entry, Fate, GatewayId, HolderId};
+use tidewater_types::venue::Policy;
+use tidewater_types::{Class, Entry, Fate, GatewayId, HolderId, UnixMillis};
 
+use super::cost::offer_of;
 use crate::Engine;
+use crate::access::Access;
 use crate::block::name_of;
 use crate::books::Notes;
+use crate::shares::FairShares;
 
 /// All that the verdict on an entry goes by.
 #[derive(Clone, Copy)]
@@ -27,6 +31,13 @@ pub(super) struct Applicant {
 }
 
 impl Applicant {
+    /// `None` if the entry is never refused.
+    #[inline(always)]
+    pub fn of(plain: &Plain<impl PlainBytes>, class: Class) -> Option<Self> {
+        let (gateway, stamp, name) = (plain.gateway(), plain.stamp(), plain.name());
+        Some(Self { gateway, stamp, name, attempt: plain.attempt()?, class, cost: 1, is_pull: false })
+    }
+
     #[inline(always)]
     fn is_doomed(self) -> bool {
         self.attempt.is_trial || refuses_at_random(self.name.key, self.attempt.serial, self.class)
@@ -70,16 +81,47 @@ impl Engine {
         let (Some(attempt), Some(class)) = (attempt, action.class()) else { return Ok(()) };
         let (name, cost, is_pull) = (name_of(entry), action.cost(), action.is_pull());
         let applicant = Applicant { gateway, stamp, name, attempt, class, cost, is_pull };
-        if self.admit_unjudged(applicant) || !attempt.is_trial && self.fate(sender, key) != Fate::Unseen {
+        if self.admission().admit_unjudged(applicant)
+            || !attempt.is_trial && self.fate(sender, key) != Fate::Unseen
+        {
             return Ok(());
         }
-        self.judge_share(applicant)
+        self.admission().judge_share(applicant)
     }
 
-    /// For an entry that will claim its key.
     #[inline(always)]
-    pub(super) fn admit_new(&mut self, applicant: Applicant) -> Result<(), Refused> {
-        if self.admit_unjudged(applicant) { Ok(()) } else { self.judge_share(applicant) }
+    fn admission(&mut self) -> Admission<'_> {
+        let Self { clock, policy, shares, access, .. } = self;
+        Admission { shares, access, policy: policy.get(), now: clock.now() }
+    }
+
+    /// As [`Admission::admit_new`].
+    #[inline(always)]
+    pub(super) fn admit_new(&mut self, applicant: Applicant) -> bool {
+        let Self { clock, policy, shares, access, refusals, .. } = self;
+        Admission { shares, access, policy: policy.get(), now: clock.now() }.admit_new(applicant, refusals)
+    }
+}
+
+/// The shares, with all that a verdict reads.
+pub(super) struct Admission<'a> {
+    pub shares: &'a mut FairShares,
+    pub access: &'a Access,
+    pub policy: &'a Policy,
+    pub now: UnixMillis,
+}
+
+impl Admission<'_> {
+    /// For a plain entry that will claim its key. False if it is refused.
+    #[inline(always)]
+    pub fn admit_new(&mut self, applicant: Applicant, refusals: &mut Vec<Refused>) -> bool {
+        if !self.admit_unjudged(applicant)
+            && let Err(refused) = self.judge_share(applicant)
+        {
+            refusals.push(refused);
+            return Bug::RunWhatTheDirectPathRefused.is_planted();
+        }
+        true
     }
 
     /// Admits an entry if it makes no difference whose it is. False, with nothing done, if it does.
@@ -93,7 +135,7 @@ impl Engine {
         let Applicant { gateway, stamp, name: OrderRef { sender, key }, attempt, class, cost, is_pull } =
             applicant;
         let Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial } = attempt;
-        let offer = self.offer_of(sender, class, cost, stamp);
+        let offer = offer_of((self.access, self.policy, self.now), (sender, stamp), class, cost);
         let verdict = match offer {
             _ if applicant.is_doomed() => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
             Some(offer) => {

@@ -43,10 +43,12 @@ impl Phase {
             | Action::DeadMan { .. }
             | Action::ClientDeadMan(_)
             | Action::RetireKey { .. }
+            | Action::RevokeAndClose(_)
+            | Action::ClosePositions(_)
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
             Action::GrantWithin(_) | Action::Transfer(_) | Action::MoveMargin(_) => Some(Self::Last),
-            Action::GrantSupervisor(_) => Some(Self::Last),
+            Action::GrantSupervisor(_) | Action::Delegate(_) | Action::LiftBreach(_) => Some(Self::Last),
             Action::AddAccount | Action::SetLeverage(_) => Some(Self::Deposits),
 
             Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,
@@ -129,6 +131,7 @@ pub fn may_be_mended(rejection: Rejection) -> bool {
             | TooManyOrders
             | WouldNotReduce
             | GrantLimit
+            | TotalValue
             | PriceBand
             | StaleOracle
             | UnknownAccount

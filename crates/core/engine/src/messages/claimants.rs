@@ -14,24 +14,29 @@ use tidewater_types::{Fate, GatewayId, Height, UnixMillis};
 
 use crate::Engine;
 use crate::block::name_of;
+use crate::store::pair;
 
 /// A claim is kept until its gateway has given up on the copy.
 const KEPT_MS: u64 = ANSWER_TIMEOUT_US / 1_000 + 1_000;
 
-/// A gateway, and 64 serials in a row.
-type Word = (GatewayId, u32);
+/// With so many serials to a page, the map of pages stays in the cache.
+const WORDS_PER_PAGE: usize = 32;
+
+/// A gateway, and the number of a page of its serials.
+type PageId = u64;
 
 #[derive(Default)]
 struct Generation {
-    bits: HashMap<Word, u64>,
+    places: HashMap<PageId, usize>,
+    pages: Vec<[u64; WORDS_PER_PAGE]>,
     /// It began at the seal of this block.
     began: Option<(Height, UnixMillis)>,
 }
 
 #[derive(Default)]
 pub struct Claimants {
-    /// The newest claims, which are in no generation yet.
-    newest: (Word, u64),
+    /// The page of the last claim, and its place in `young`.
+    last: Option<(PageId, usize)>,
     young: Generation,
     old: Generation,
     /// See [`Engine::take_duplicates`].
@@ -40,31 +45,39 @@ pub struct Claimants {
     waiting: Vec<(GatewayId, OrderRef, u32)>,
 }
 
+/// A page, a word in it, and a bit in that.
 #[inline(always)]
-fn place(gateway: GatewayId, serial: u32) -> (Word, u64) {
-    ((gateway, serial / u64::BITS), 1 << (serial % u64::BITS))
+fn place(gateway: GatewayId, serial: u32) -> (PageId, usize, u64) {
+    let word = (serial / u64::BITS) as usize;
+    (pair(gateway.0.into(), (word / WORDS_PER_PAGE) as u32), word % WORDS_PER_PAGE, 1 << (serial % u64::BITS))
 }
 
 impl Claimants {
     #[inline(always)]
     pub fn note_claim(&mut self, gateway: GatewayId, attempt: Option<Attempt>) {
-        let Some((word, bit)) = attempt.map(|it| place(gateway, it.serial)) else { return };
-        if word != self.newest.0 {
-            self.turn_to(word);
-        }
-        self.newest.1 |= bit;
+        let Some((page, word, bit)) = attempt.map(|it| place(gateway, it.serial)) else { return };
+        let at = match self.last {
+            Some((last, at)) if last == page => at,
+            _ => self.turn_to(page),
+        };
+        self.young.pages[at][word] |= bit;
     }
 
     #[inline(never)]
-    fn turn_to(&mut self, next: Word) {
-        let (word, bits) = mem::replace(&mut self.newest, (next, 0));
-        *self.young.bits.entry(word).or_default() |= bits;
+    fn turn_to(&mut self, page: PageId) -> usize {
+        let Generation { places, pages, .. } = &mut self.young;
+        let at = *places.entry(page).or_insert_with(|| {
+            pages.push([0; _]);
+            pages.len() - 1
+        });
+        self.last = Some((page, at));
+        at
     }
 
     fn has_claimed(&self, gateway: GatewayId, serial: u32) -> bool {
-        let (word, bit) = place(gateway, serial);
-        let kept = [&self.young, &self.old].into_iter().filter_map(|it| it.bits.get(&word));
-        kept.chain((self.newest.0 == word).then_some(&self.newest.1)).any(|bits| bits & bit != 0)
+        let (page, word, bit) = place(gateway, serial);
+        let has_it = |it: &Generation| it.places.get(&page).is_some_and(|&at| it.pages[at][word] & bit != 0);
+        has_it(&self.young) || has_it(&self.old)
     }
 
     /// For a copy that could not claim its key, which has this fate.
@@ -81,10 +94,10 @@ impl Claimants {
         self.duplicates.clear();
         self.duplicates.extend(self.waiting.extract_if(.., |&mut (_, name, _)| !is_queued(name)));
         if self.young.began.is_none_or(|(_, time)| now > time + KEPT_MS) {
-            self.turn_to(self.newest.0);
             mem::swap(&mut self.young, &mut self.old);
-            self.young.bits.clear();
-            self.young.began = Some((height, now));
+            self.young.places.clear();
+            self.young.pages.clear();
+            (self.young.began, self.last) = (Some((height, now)), None);
         }
     }
 }

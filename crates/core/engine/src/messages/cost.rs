@@ -8,7 +8,8 @@ use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
 use tidewater_types::stamp::Stamp;
-use tidewater_types::{Class, Entry, GatewayId, SenderId};
+use tidewater_types::venue::Policy;
+use tidewater_types::{Class, Entry, GatewayId, SenderId, UnixMillis};
 
 use super::claim::Claim;
 use crate::Engine;
@@ -46,29 +47,35 @@ pub(super) fn prefetch_share(
     }
 }
 
+#[inline(always)]
+pub(super) fn offer_of(
+    (access, policy, now): (&Access, &Policy, UnixMillis),
+    (sender, stamp): (SenderId, Stamp),
+    class: Class,
+    cost: u32,
+) -> Option<Offer> {
+    let holder = access.senders().holder(sender)?;
+    Some(Offer {
+        holder,
+        sender,
+        weight: policy.weight(holder),
+        class,
+        cost,
+        stamp_ms: stamp.time(now),
+        waited_ms: 0,
+        is_repeat: false,
+        is_heavy: false,
+        is_pull: false,
+    })
+}
+
 impl Engine {
     /// `None` for a message that draws on no share.
     #[inline]
     pub(crate) fn offer(&self, Entry { sender, action, .. }: &Entry, stamp: Stamp) -> Option<Offer> {
-        let offer = self.offer_of(*sender, action.class()?, action.cost(), stamp)?;
+        let venue = (&self.access, self.policy(), self.clock.now());
+        let offer = offer_of(venue, (*sender, stamp), action.class()?, action.cost())?;
         Some(Offer { is_pull: action.is_pull(), ..offer })
-    }
-
-    #[inline(always)]
-    pub(super) fn offer_of(&self, sender: SenderId, class: Class, cost: u32, stamp: Stamp) -> Option<Offer> {
-        let holder = self.access.senders().holder(sender)?;
-        Some(Offer {
-            holder,
-            sender,
-            weight: self.policy().weight(holder),
-            class,
-            cost,
-            stamp_ms: stamp.time(self.clock.now()),
-            waited_ms: 0,
-            is_repeat: false,
-            is_heavy: false,
-            is_pull: false,
-        })
     }
 
     #[inline]

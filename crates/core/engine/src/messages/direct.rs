@@ -3,9 +3,11 @@
 //! It holds no rule of its own. It first shows that most steps of [`Engine::commit`] would do nothing, and then takes the others,
 //! from the entry's own bytes. The key's row is so written once, with its outcome. Any other entry goes to `commit` in its place.
 
+use std::slice::Iter;
+
 use tidewater_policy::planted::Bug;
 use tidewater_types::action::Fingerprint;
-use tidewater_types::batch::{Plain, PlainKind};
+use tidewater_types::batch::{Plain, PlainKind, Routed};
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::peer::Notice;
 use tidewater_types::{AccountId, Class, Effect, Fate, Outcome, Rejection};
@@ -15,26 +17,39 @@ use super::cancels::cancelled;
 use super::claim::Claim;
 use super::cost::arrival;
 use super::intake::Notices;
-use super::piece::{Item, Piece};
+use super::piece::Item;
 use crate::Engine;
-use crate::books::Guesses;
+use crate::access::Access;
+use crate::books::{Books, Guesses, Priority};
+use crate::clock::Clock;
+use crate::fences::Moment;
 use crate::incoming::Incoming;
 use crate::keys::{Opening, Ticket};
-use crate::store::prefetch;
 
-/// By the time that an entry runs, its lines have left the nearest cache. They are asked for again so many entries before.
-const NEAR: usize = 3;
+/// Whether `commit` would do no more with a plain entry of this name than claim its key, judge its share and run it.
+#[inline(always)]
+pub(super) fn is_ordinary(name: OrderRef, (clock, access, books): (&Clock, &Access, &Books)) -> bool {
+    !name.sender.operates()
+        && access.senders().check(name.sender).is_ok()
+        && !clock.is_spent(name.key)
+        && access.why_void(name, None, clock.now(), || false).is_none()
+        && !books.stops().awaits(name)
+}
 
 impl Engine {
-    #[inline(never)]
-    pub(super) fn run_piece(&mut self, piece: &Piece, notices: &mut Notices) {
-        // Only a seal makes anything overdue. That bug is planted in `commit`.
-        let is_open = self.books.shortcuts.are_on()
+    /// Only a seal makes anything overdue. That bug is planted in `commit`.
+    #[inline(always)]
+    pub(super) fn is_direct_path_open(&self) -> bool {
+        self.books.shortcuts.are_on()
             && !self.books.any_overdue(&self.access)
-            && !Bug::RunWhatWasRefused.is_planted();
-        let (mut rest, mut decoded, mut direct) = (piece.items(), piece.decoded.iter(), piece.items().len());
-        while let Some(item @ Item { plain, is_decoded, notes, .. }) = rest.split_off_first() {
-            self.warm(rest.get(NEAR - 1).unwrap_or(item));
+            && !Bug::RunWhatWasRefused.is_planted()
+    }
+
+    /// `decoded` begins with the first of these that is.
+    #[inline(never)]
+    pub(super) fn run_items(&mut self, items: &[Item], decoded: &mut Iter<Routed>, notices: &mut Notices) {
+        let (is_open, mut direct) = (self.is_direct_path_open(), items.len());
+        for item @ Item { plain, is_decoded, notes, .. } in items {
             let done = match plain.kind {
                 _ if *is_decoded || !is_open => None,
                 PlainKind::Cancel => self.cancel_directly(item, notices),
@@ -53,39 +68,22 @@ impl Engine {
         self.intake.direct_total += direct as u64;
     }
 
-    #[inline(always)]
-    fn warm(&self, item: &Item) {
-        prefetch(std::ptr::without_provenance::<u8>(item.key_cell));
-        self.books.prefetch_found(item.notes.named);
-    }
-
-    /// Where the key's row goes, if `commit` would do no more with the entry than judge its share and run it.
+    /// Where the key's row goes, if the entry [`is_ordinary`] and its key is new.
     #[inline(always)]
     fn opening_for(&self, Item { plain, notes, .. }: &Item) -> Option<Opening> {
-        let (name @ OrderRef { sender, key }, now) = (plain.name(), self.clock.now());
-        let is_ordinary = !sender.operates()
-            && self.access.senders().check(sender).is_ok()
-            && !self.clock.is_spent(key)
-            && self.access.why_void(name, None, now, || false).is_none()
-            && !self.books.stops().awaits(name);
-        is_ordinary.then_some(())?;
-        self.keys.opening(key, notes.hash, now)
+        is_ordinary(plain.name(), (&self.clock, &self.access, &self.books)).then_some(())?;
+        self.keys.opening(plain.key(), notes.hash, self.clock.now())
     }
 
     /// False if it is refused.
     #[inline(always)]
     fn admit_plain(&mut self, plain: &Plain, class: Class) -> bool {
-        let (gateway, stamp, name) = (plain.gateway(), plain.stamp(), plain.name());
-        if let Some(attempt) = plain.attempt()
-            && let Err(refused) =
-                self.admit_new(Applicant { gateway, stamp, name, attempt, class, cost: 1, is_pull: false })
+        if let Some(applicant) = Applicant::of(plain, class)
+            && !self.admit_new(applicant)
         {
-            self.refusals.push(refused);
-            if !Bug::RunWhatTheDirectPathRefused.is_planted() {
-                return false;
-            }
+            return false;
         }
-        self.queues.claimants.note_claim(gateway, plain.attempt());
+        self.queues.claimants.note_claim(plain.gateway(), plain.attempt());
         true
     }
 
@@ -133,15 +131,19 @@ impl Engine {
                 claim.priority = old.priority;
             }
         }
-        match self.run_order(&Incoming::plain(name, &terms), claim, None) {
-            Ok(effect) if self.block.meter.steps == 0 => {
-                self.conclude_plain((plain, kind), opening, (terms.account, effect), notices);
+        // Each is built anew for the call. If that took these by address, the short way would read them from memory too.
+        let result = match self.run_order(&Incoming::plain(name, &terms), claim, None) {
+            Ok(Effect::Placed { market, filled, resting }) if self.block.meter.steps > 0 => {
+                Ok(Effect::Placed { market, filled, resting })
             }
-            result => notices.push((
-                plain.gateway(),
-                Notice { sender, key, fate: self.rejoin_commit(plain, claim, result) },
-            )),
-        }
+            Ok(effect) => {
+                self.conclude_plain((plain, kind), opening, (terms.account, effect), notices);
+                return Some(());
+            }
+            Err(rejection) => Err(rejection),
+        };
+        let fate = self.rejoin_commit(item, (claim.committed, claim.priority), result);
+        notices.push((plain.gateway(), Notice { sender, key, fate }));
         Some(())
     }
 
@@ -162,11 +164,24 @@ impl Engine {
 
     /// For an order that has failed, or must pay for extra work.
     #[inline(never)]
-    fn rejoin_commit(&mut self, plain: &Plain, claim: Claim, result: Result<Effect, Rejection>) -> Fate {
+    fn rejoin_commit(
+        &mut self,
+        Item { plain, notes, .. }: &Item,
+        (committed, priority): (Moment, Priority),
+        result: Result<Effect, Rejection>,
+    ) -> Fate {
         let (routed, content) = (plain.decode(plain.kind), plain.fingerprint(plain.kind));
         let claimed =
             self.keys.claim(plain.sender(), plain.key(), content, self.clock.now(), self.block.height());
         let (ticket, _) = claimed.expect("the key is new");
-        self.end_make(&routed, Claim { content, ticket, arrived: arrival(&routed), ..claim }, result)
+        let (guesses, arrived) = (Guesses::of(notes), arrival(&routed));
+        let claim = Claim {
+            committed,
+            priority,
+            guesses,
+            arrived,
+            ..Claim::new(plain.gateway(), content, ticket, false)
+        };
+        self.end_make(&routed, claim, result)
     }
 }

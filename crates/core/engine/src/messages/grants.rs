@@ -1,19 +1,14 @@
 //! An owner's messages about who may act for it: minting and retiring keys, grants and revocations.
 
 use tidewater_types::block::Removal;
-use tidewater_types::orders::Limits;
-use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
+use tidewater_types::fixes::Fix;
+use tidewater_types::grants::Delegation;
+use tidewater_types::orders::Supervisor;
+use tidewater_types::{AccountId, Effect, Key, PublicKey, Rejection, SenderId};
 
 use crate::Engine;
-use crate::access::{Access, GrantTerms};
+use crate::access::{Access, GrantTerms, Role};
 use crate::scope::Scope;
-
-/// What a grant lets its agent do, besides reading the account.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Role {
-    Trader(Option<Limits>),
-    Supervisor,
-}
 
 impl Engine {
     fn check_delegation(
@@ -58,39 +53,56 @@ impl Engine {
         })
     }
 
-    pub(super) fn grant(
+    pub(super) fn delegate(
         &mut self,
         sender: SenderId,
         key: Key,
-        (account, agent): (AccountId, SenderId),
-        markets: &[MarketId],
-        expires: Option<UnixMillis>,
-        role: Role,
+        it: Delegation,
+        has_limits: bool,
     ) -> Result<(), Rejection> {
-        let limits = if let Role::Trader(limits) = role { limits } else { None };
+        let (may_set_leverage, max_total_value) =
+            (it.may_set_leverage, it.budget.total_value_in_force().map(Box::new));
+        let role = match self.block.has(Fix::LeverageNeedsGrant) {
+            true => Role::Delegate { may_set_leverage, max_total_value },
+            false => Role::Trader,
+        };
+        self.grant(sender, key, it, (role, has_limits))
+    }
+
+    pub(super) fn appoint(&mut self, sender: SenderId, key: Key, it: Supervisor) -> Result<(), Rejection> {
+        self.grant(sender, key, Delegation::new(it.account, it.agent), (Role::Supervisor, false))
+    }
+
+    fn grant(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        Delegation { account, agent, markets, expires, limits, budget, .. }: Delegation,
+        (role, has_limits): (Role, bool),
+    ) -> Result<(), Rejection> {
         self.check_delegation(sender, account, agent)?;
         self.access.check_unfrozen(account)?;
         markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;
-        let values = limits.iter().flat_map(|limits| [limits.max_order_value, limits.max_position_value]);
+        let values = [limits.max_order_value, limits.max_position_value, budget.max_total_value];
         if expires.is_some_and(|expires| expires < self.clock.now())
-            || values.flatten().any(|value| value.0 < 0)
+            || values.into_iter().flatten().any(|value| value.0 < 0)
+            || budget.loss.is_some_and(|limit| limit.max_loss.0 <= 0)
         {
             return Err(Rejection::OutOfRange);
         }
         let grantor = self.access.senders().holder(sender).expect("the sender was checked");
-        let mut terms = GrantTerms {
-            markets: markets.to_vec(),
-            expires,
-            grantor,
-            limits: limits.map(Box::new),
-            supervises: role == Role::Supervisor,
-        };
+        let mut terms =
+            GrantTerms { markets, expires, grantor, limits: has_limits.then(|| limits.into()), role };
         terms.markets.sort_unstable();
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
         let left_out = self.trading().left_out(account, agent, &terms);
         let has_expired = self.access.grants().is_overdue(account, agent);
-        self.change_role((account, agent), |access| access.grant(sender, account, agent, key, terms))?;
+        let loss =
+            budget.loss.map(|limit| (limit, self.accounts.equity(&self.markets, account), self.clock.now()));
+        self.change_role((account, agent), |access| {
+            access.grant(sender, (account, agent), key, terms, loss)
+        })?;
         if has_expired {
             self.trading().sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
         }

@@ -4,6 +4,7 @@ use tidewater_types::batch::Routed;
 use tidewater_types::peer::Notice;
 use tidewater_types::{GatewayId, codec};
 
+use super::burst::{Burst, Lifted, is_burst};
 use super::piece::{Piece, Reader};
 use crate::limits::sized;
 use crate::{Engine, Shortcuts};
@@ -29,9 +30,15 @@ pub(super) type Notices = Vec<(GatewayId, Notice)>;
 #[derive(Default)]
 pub struct Intake {
     /// Kept between calls for their memory.
-    scratch: Option<Box<(Piece, Notices)>>,
+    scratch: Option<Box<(Piece, Lifted, Notices)>>,
     entries_in_commit: usize,
+    /// Both come in waves, so the last piece tells how best to load the next.
+    expects_cancels: bool,
+    expects_duplicates: bool,
     pub(super) direct_total: u64,
+    /// The cancels of bursts that have run together with an earlier one.
+    #[cfg(test)]
+    pub followers_total: u64,
 }
 
 impl Intake {
@@ -65,15 +72,31 @@ impl Engine {
     pub fn apply_bodies(&mut self, bodies: &[&[u8]], notify: &mut impl FnMut(GatewayId, Notice)) -> Applied {
         let (mut reader, mut applied) = (Reader::new(bodies), Applied::default());
         let mut scratch = self.intake.scratch.take().unwrap_or_default();
-        let (piece, notices) = &mut *scratch;
-        while let entries @ 1.. =
-            piece.read(&mut reader, self.books.shortcuts.piece(), self.rules(), &mut applied)
-        {
-            piece.load(self);
-            self.run_piece(piece, notices);
-            for (gateway, notice) in notices.drain(..) {
-                notify(gateway, notice);
-            }
+        let ((piece, lifted, notices), mut burst) = (&mut *scratch, None);
+        while reader.has_more() {
+            let Intake { expects_cancels, expects_duplicates, .. } = self.intake;
+            let (most, before, duplicates) =
+                (self.books.shortcuts.piece(), applied.entries, self.block.duplicates());
+            let cancels = if expects_cancels {
+                let burst = burst.get_or_insert_with(Burst::new);
+                let cancels = burst.read(piece, &mut reader, (most, self.rules()), &mut applied);
+                piece.load(self, expects_duplicates);
+                burst.load(self, expects_duplicates);
+                self.run_burst((burst, piece), (lifted, notices), notify);
+                cancels
+            } else {
+                piece.clear();
+                piece.extend(&mut reader, most, self.rules(), &mut applied);
+                let cancels = piece.load(self, expects_duplicates);
+                self.run_items(piece.items(), &mut piece.decoded.iter(), notices);
+                for (gateway, notice) in notices.drain(..) {
+                    notify(gateway, notice);
+                }
+                cancels
+            };
+            let entries = applied.entries - before;
+            self.intake.expects_cancels = self.books.shortcuts.are_on() && is_burst(cancels, entries);
+            self.intake.expects_duplicates = self.block.duplicates() > duplicates;
             self.accounts.index_mut().catch_up(entries / ENTRIES_PER_CHANGE);
             self.block.catch_up();
         }

@@ -15,14 +15,23 @@ impl Engine {
         account: AccountId,
         market: MarketId,
     ) -> Result<[i128; 2], Rejection> {
-        let limits = self.access.authorise(&self.accounts, sender, account, market)?;
+        self.access.authorise(&self.accounts, sender, account, market)?;
+        let limits = self.access.grants().terms(account, sender).and_then(|it| it.limits.as_deref());
         self.markets.get(market)?;
         let most = limits.map_or([None; 2], |it| [it.max_order_value, it.max_position_value]);
         let most = most.map(|value| value.map_or(i128::MAX, |it| it.0));
         if most.contains(&0) { Err(Rejection::GrantLimit) } else { Ok(most) }
     }
 
-    /// Bots repeat their choice before each order, so that succeeds whatever the account holds.
+    fn check_unbreached(&self, sender: SenderId, account: AccountId) -> Result<(), Rejection> {
+        if self.access.grants().losses().is_breached(account, sender) {
+            Err(Rejection::LossLimit)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Bots repeat their choice before each order, so that succeeds whatever the account holds and its grant allows.
     pub(super) fn set_leverage(
         &mut self,
         sender: SenderId,
@@ -32,6 +41,14 @@ impl Engine {
         self.check_trader(sender, account, market)?;
         let choice = (self.markets.listed(market)?.check_leverage(leverage)?, isolated);
         let old = self.accounts.setting(account, market);
+        let may_choose = match self.access.grants().terms(account, sender) {
+            Some(terms) if !terms.may_set_leverage() => Err(Rejection::LeverageNotGranted),
+            _ => self.check_unbreached(sender, account),
+        };
+        if may_choose.is_err() {
+            let [was, is] = [old.leverage, choice.0].map(|it| self.markets[market].leverage_within(it));
+            return if (was, old.is_isolated) == (is, isolated) { Ok(()) } else { may_choose };
+        }
         let is_overtaken = self.clock.is_overtaken(key, old.by);
         if is_overtaken && choice != (old.leverage, old.is_isolated) {
             return Err(Rejection::Superseded);
@@ -63,6 +80,7 @@ impl Engine {
         MarginMove { account, market, amount: Money(amount) }: MarginMove,
     ) -> Result<(), Rejection> {
         let [most_moved, most_held] = self.check_trader(sender, account, market)?;
+        self.check_unbreached(sender, account)?;
         self.controls.check_open()?;
         let position = self.accounts.position_in(account, market);
         if !position.is_isolated || position.lots == 0 {

@@ -4,6 +4,8 @@
 
 mod admin;
 mod admit;
+mod budgets;
+mod burst;
 mod cancels;
 mod claim;
 mod claimants;
@@ -27,12 +29,11 @@ mod roles;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record};
-use tidewater_types::orders::{LimitedGrant, Predecessor};
+use tidewater_types::orders::{Limits, Predecessor};
 use tidewater_types::peer::Notice;
 use tidewater_types::{Action, Class, Effect, Entry, Fate, Rejection};
 
 pub use self::claim::{Claim, Phase};
-use self::grants::Role;
 use self::intake::Notices;
 pub use self::intake::{Applied, Intake};
 use self::outcome::Verdict;
@@ -203,28 +204,17 @@ impl Engine {
             Action::ClientDeadMan(it) => {
                 (None, done(self.access.set_dead_man(sender, key, it.0, self.latest_heeded())))
             }
-            Action::Grant { account, agent, ref markets, expires } => (
-                Some(account),
-                done(self.grant(sender, key, (account, agent), markets, expires, Role::Trader(None))),
-            ),
-            Action::GrantWithin(ref grant) => {
-                let LimitedGrant { account, agent, ref markets, expires, limits } = **grant;
-                (
-                    Some(account),
-                    done(self.grant(
-                        sender,
-                        key,
-                        (account, agent),
-                        markets,
-                        expires,
-                        Role::Trader(Some(limits)),
-                    )),
-                )
+            Action::Grant { .. } | Action::GrantWithin(_) | Action::Delegate(_) => {
+                let terms = action.delegation().expect("it is a grant");
+                // Rules 5 keep a `GrantWithin`'s limits even if it sets none.
+                let has_limits =
+                    matches!(action, Action::GrantWithin(_)) || terms.limits != Limits::default();
+                (Some(terms.account), done(self.delegate(sender, key, terms, has_limits)))
             }
-            Action::GrantSupervisor(it) => (
-                Some(it.0.account),
-                done(self.grant(sender, key, (it.0.account, it.0.agent), &[], None, Role::Supervisor)),
-            ),
+            Action::GrantSupervisor(it) => (Some(it.0.account), done(self.appoint(sender, key, it.0))),
+            Action::LiftBreach(it) => (Some(it.0.account), done(self.lift_breach(sender, it.0))),
+            Action::RevokeAndClose(it) => (Some(it.0.account), self.revoke_and_close(sender, key, it.0)),
+            Action::ClosePositions(ref it) => (Some(it.0.account), done(self.close_positions(sender, &it.0))),
             Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
             Action::SetSigner(ref signer) => {
                 (None, done(self.access.set_signer(sender, key, **signer, self.clock.now())))

@@ -20,7 +20,17 @@ impl Engine {
     }
 
     pub(super) fn transfer(&mut self, sender: SenderId, transfer: Transfer) -> Result<(), Rejection> {
-        self.check_transfer(sender, transfer).map(|()| self.ledger().transfer(transfer))
+        self.check_transfer(sender, transfer)?;
+        self.ledger().transfer(transfer);
+        self.access.losses_mut().note_transfer(transfer.from, -transfer.amount.0);
+        self.access.losses_mut().note_transfer(transfer.to, transfer.amount.0);
+        Ok(())
+    }
+
+    pub(super) fn deposit(&mut self, account: AccountId, amount: Money) -> Result<(), Rejection> {
+        self.ledger().deposit(account, amount)?;
+        self.access.losses_mut().note_transfer(account, amount.0);
+        Ok(())
     }
 
     /// It may take what a withdrawal could.
@@ -46,6 +56,7 @@ impl Engine {
         self.check_exit(account)?;
         self.check_free(account, amount)?;
         self.ledger().withdraw(account, amount);
+        self.access.losses_mut().note_transfer(account, -amount.0);
         Ok(())
     }
 
@@ -69,7 +80,7 @@ impl Engine {
         let account = self.accounts.open(owner);
 
         self.books.fit(&self.access, &self.accounts);
-        self.ledger().deposit(account, deposit).map(|()| account)
+        self.deposit(account, deposit).map(|()| account)
     }
 
     /// Whether the pool can spare this much, once it has paid its funding.

@@ -33,7 +33,7 @@ impl Engine {
             Operation::ListMarket(ref spec) => {
                 return self.list(spec).map(|market| Effect::Listed { market });
             }
-            Operation::Deposit { account, amount } => self.ledger().deposit(account, amount)?,
+            Operation::Deposit { account, amount } => self.deposit(account, amount)?,
             Operation::FundInsurance { amount } => {
                 self.accounts.treasury_mut().fund_insurance(amount)?;
             }

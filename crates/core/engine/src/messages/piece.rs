@@ -21,12 +21,11 @@ use crate::shortcuts::MOST_IN_PIECE;
 use crate::store::{hash_of, prefetch};
 
 const BYTES_AHEAD: usize = 2048;
-/// A key that is older than this at its commit is likely to be a retry, and so to have a row.
-const FRESH_MS: u64 = 100;
 
 /// A place among the entries of some batches' bodies.
 pub struct Reader<'a> {
-    body: &'a [u8],
+    /// What is left of the one that is being read.
+    pub body: &'a [u8],
     later: &'a [&'a [u8]],
 }
 
@@ -36,12 +35,22 @@ impl<'a> Reader<'a> {
         Self { body: &[], later: bodies }
     }
 
-    /// False if there is none.
-    fn next_body(&mut self) -> bool {
-        let Some(next) = self.later.split_off_first() else { return false };
-        self.body = next;
-        self.later.first().inspect(|body| prefetch_start(body));
-        true
+    /// Goes on to the next body that has any, once this one has none.
+    #[inline(always)]
+    pub fn has_more(&mut self) -> bool {
+        while self.body.is_empty()
+            && let Some(next) = self.later.split_off_first()
+        {
+            self.body = next;
+            self.later.first().inspect(|body| prefetch_start(body));
+        }
+        !self.body.is_empty()
+    }
+
+    /// Call it for each entry that is read.
+    #[inline(always)]
+    pub fn prefetch_beyond(body: &[u8]) {
+        prefetch(body.as_ptr().wrapping_add(BYTES_AHEAD));
     }
 }
 
@@ -56,8 +65,6 @@ pub struct Item {
     /// It is the next of the piece's `decoded`.
     pub is_decoded: bool,
     pub notes: Notes,
-    /// The address at which the search for its key begins.
-    pub key_cell: usize,
 }
 
 impl Item {
@@ -112,16 +119,16 @@ impl Default for Piece {
 }
 
 /// The places of some of a piece's items. Kinds come in no order that a processor could predict, so it is filled with no branch.
-struct Listed {
+pub struct Listed {
     places: [u8; MOST_IN_PIECE],
     len: usize,
 }
 
 impl Listed {
-    const EMPTY: Self = Self { places: [0; _], len: 0 };
+    pub const EMPTY: Self = Self { places: [0; _], len: 0 };
 
     #[inline(always)]
-    fn push_if(&mut self, is_in: bool, at: usize) {
+    pub fn push_if(&mut self, is_in: bool, at: usize) {
         const { assert!(MOST_IN_PIECE <= 1 << u8::BITS) };
         self.places[self.len % MOST_IN_PIECE] = at as u8;
         self.len = self.len.wrapping_add(is_in.into());
@@ -129,7 +136,7 @@ impl Listed {
 
     /// Unlike an iterator's, this loop is always inlined.
     #[inline(always)]
-    fn each<R>(&self, mut load: impl FnMut(usize) -> R) {
+    pub fn each<R>(&self, mut load: impl FnMut(usize) -> R) {
         for &at in &self.places[..self.len] {
             load(usize::from(at) % MOST_IN_PIECE);
         }
@@ -152,15 +159,19 @@ impl Piece {
         &self.items[..self.len]
     }
 
-    /// Becomes the next entries, up to the `most`. Returns how many there were.
-    #[inline(never)]
-    pub fn read(&mut self, reader: &mut Reader, most: usize, rules: Rules, applied: &mut Applied) -> usize {
+    pub fn clear(&mut self) {
         self.decoded.clear();
-        let mut len = 0;
-        while len < most && (!reader.body.is_empty() || reader.next_body()) {
+        self.len = 0;
+    }
+
+    /// Adds the next entries, until it has the `most`.
+    #[inline(never)]
+    pub fn extend(&mut self, reader: &mut Reader, most: usize, rules: Rules, applied: &mut Applied) {
+        let (mut len, plain_before) = (self.len, self.len - self.decoded.len());
+        while len < most && reader.has_more() {
             let mut body = reader.body;
             for item in &mut self.items[len..most] {
-                prefetch(body.as_ptr().wrapping_add(BYTES_AHEAD));
+                Reader::prefetch_beyond(body);
                 if !item.plain.read(&mut body) {
                     break;
                 }
@@ -181,38 +192,51 @@ impl Piece {
             self.decoded.push(routed);
             len += 1;
         }
-        applied.entries += len;
-        applied.list_price += (len - self.decoded.len()) as u64;
+        applied.entries += len - self.len;
+        applied.list_price += (len - self.decoded.len() - plain_before) as u64;
         self.len = len;
-        len
     }
 
-    /// Starts loading all that the entries will touch, and notes where that most likely is.
+    /// Starts loading all that the entries will touch, and notes where that most likely is. Returns how many are cancels.
     #[inline(never)]
-    pub fn load(&mut self, engine: &Engine) {
+    pub fn load(&mut self, engine: &Engine, expects_duplicates: bool) -> usize {
         let (items, len, keys) = (&mut self.items, self.len, &engine.keys);
-        let (mut naming, mut placing) = (Listed::EMPTY, Listed::EMPTY);
+        let (mut naming, mut placing, mut cancels) = (Listed::EMPTY, Listed::EMPTY, 0);
         for (at, item) in items[..len].iter_mut().enumerate() {
             item.notes = Notes::default();
             item.notes.hash = hash_of(order_id(item.plain.sender(), item.plain.key()));
             naming.push_if(item.plain.kind != PlainKind::Place, at);
             placing.push_if(item.is_post_only(), at);
+            cancels += usize::from(item.plain.kind == PlainKind::Cancel);
         }
 
+        // These two lines are nearly always missing, and the fewer instructions lie between such loads, the more of them overlap.
+        let books = &engine.books;
         naming.each(
             #[inline(always)]
-            |at| items[at].load_named(engine, 0),
+            |at| {
+                items[at].notes.named =
+                    books.sight(order_id(items[at].plain.sender(), items[at].plain.named()))
+            },
+        );
+        naming.each(
+            #[inline(always)]
+            |at| books.prefetch_name(items[at].notes.named.hash),
         );
         placing.each(
             #[inline(always)]
             |at| items[at].load_order(engine, 0, 0),
         );
-        keys.prefetch_each(items[..len].iter_mut().map(|it| (it.probe(), &mut it.key_cell)));
+        keys.prefetch_each(items[..len].iter().map(Item::probe));
         load_shares(engine, &items[..len], 0);
 
         naming.each(
             #[inline(always)]
-            |at| items[at].load_named(engine, 1),
+            |at| items[at].notes.named.slot = books.glance(items[at].notes.named.hash),
+        );
+        naming.each(
+            #[inline(always)]
+            |at| books.prefetch_row(items[at].notes.named.slot),
         );
         let unusual = placing.filter(
             #[inline(always)]
@@ -237,9 +261,10 @@ impl Piece {
             #[inline(always)]
             |at| items[at].load_unusual(engine, 2),
         );
-        let stale =
-            items[..len].iter().map(Item::probe).filter(|it| it.created + FRESH_MS < engine.clock.now());
-        stale.for_each(|probe| keys.prefetch_row(probe));
+        keys.fetch_each(items[..len].iter().map(Item::probe));
+        if expects_duplicates {
+            keys.prefetch_retried(items[..len].iter().map(Item::probe), engine.clock.now());
+        }
         load_shares(engine, &items[..len], 2);
 
         naming.each(
@@ -250,9 +275,14 @@ impl Piece {
             #[inline(always)]
             |at| items[at].load_unusual(engine, 3),
         );
+        placing.each(
+            #[inline(always)]
+            |at| books.fetch_name(items[at].notes.hash),
+        );
         if engine.books.labels().any() {
             self.load_labels(engine);
         }
+        cancels
     }
 
     #[inline(never)]

@@ -8,7 +8,7 @@ use super::cost::prefetch_share;
 use crate::Engine;
 use crate::books::{Loader, Notes, Placing, order_id};
 use crate::incoming::Incoming;
-use crate::pipeline::{GAP, Prefetch};
+use crate::pipeline::Prefetch;
 use crate::store::{Sighting, hash_of};
 
 impl Engine {
@@ -49,7 +49,7 @@ impl Prefetch<Engine> for (Entry, Claim) {
             *notes = Notes::default();
             notes.hash = hash_of(order_id(entry.sender, entry.key));
         }
-        let placing = Placing::new(entry.sender, order.terms, notes.hash, 2 * GAP);
+        let placing = Placing::new(entry.sender, order.terms, notes.hash, 0);
         if engine.loader().prefetch_order(&placing, stage, notes) && stage > 0 {
             engine.loader().prefetch_unusual(&placing, stage, notes);
         }

@@ -4,7 +4,7 @@ use tidewater_types::query::Query;
 use tidewater_types::{AccountId, SenderId};
 
 use crate::Engine;
-use crate::limits::PAGE;
+use crate::limits::{GRANTS_PAGE, PAGE};
 
 /// So many rows that lie side by side are read in the time of one that must be looked up.
 const ADJACENT_ROWS: usize = 8;
@@ -14,6 +14,7 @@ impl Engine {
     pub fn rows_to_read(&self, asker: SenderId, query: &Query) -> usize {
         let is_allowed = |account| self.check_reader(asker, account).is_ok();
         let searched = |account: AccountId| self.books.rows_searched_for_overdue(&self.access, account);
+        let held = |account| self.accounts.all_positions(account).count();
         match *query {
             Query::OpenOrders { account, .. }
             | Query::LabelledOrders { account, .. }
@@ -38,6 +39,14 @@ impl Engine {
                 let passed = owned().take_while(|&account| Some(account) <= after).count();
                 let rows = |account| self.accounts.open_positions(account).count() + searched(account);
                 passed / ADJACENT_ROWS + owned().skip(passed).take(PAGE).map(rows).sum::<usize>()
+            }
+            Query::Grants { account, after } if is_allowed(account) => {
+                let grants = self.grants_on(asker, account, after).take(GRANTS_PAGE).count();
+                searched(account) + held(account) * (1 + grants / ADJACENT_ROWS)
+            }
+            Query::OwnGrants { after } => {
+                let page = self.access.grants().held_by(asker, after).take(GRANTS_PAGE);
+                page.map(|(account, _)| searched(account) + held(account)).sum()
             }
             Query::Policy => self.policy().weights.len() / ADJACENT_ROWS,
             _ => 0,

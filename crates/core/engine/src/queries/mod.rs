@@ -3,6 +3,7 @@
 mod admin;
 mod audit;
 mod effort;
+mod grants;
 mod logins;
 mod margin;
 mod status;
@@ -84,6 +85,10 @@ impl Engine {
                 .check_reader(asker, account)
                 .map(|()| Answer::Fees(self.access.fees_of(&self.accounts, account))),
             Query::Accounts { after } => Ok(self.accounts_of(asker, after)),
+            Query::Grants { account, after } => self
+                .check_reader(asker, account)
+                .map(|()| self.full_grants(self.grants_on(asker, account, after))),
+            Query::OwnGrants { after } => Ok(self.full_grants(self.access.grants().held_by(asker, after))),
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Admin(ref query) if asker.reads_all() => {
                 self.admin_answer(query).map(Answer::Admin).ok_or(QueryError::NotFound)

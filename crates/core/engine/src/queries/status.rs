@@ -102,7 +102,7 @@ impl Engine {
 
     /// How many rows the engine keeps for combinations of account, sender and market, and for positions.
     pub fn derived_rows(&self) -> [usize; 2] {
-        [self.books.stakes(), self.accounts.positions().len()]
+        [self.books.order_groups(), self.accounts.positions().len()]
     }
 
     pub fn resting_orders(&self) -> usize {

@@ -281,6 +281,7 @@ impl RiskPass<'_> {
             account: turn.pool.account,
             position: part.slot,
             order: None,
+            is_liquidation: true,
             market: market.id,
             side,
             limit,

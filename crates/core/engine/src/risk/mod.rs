@@ -1,7 +1,8 @@
-//! What the venue does by itself at each seal: funding, liquidation, deleveraging, and settling its markets.
+//! What the venue does by itself at each seal: funding, liquidation, deleveraging, loss limits, and settling its markets.
 //!
 //! `docs/risk.md` has the rules. The checks that each order passes are in `accounts::margin`.
 
+mod budgets;
 mod delisting;
 mod distress;
 mod doubt;
@@ -14,7 +15,7 @@ mod settling_budget;
 
 use std::collections::BTreeMap;
 
-use tidewater_types::{MarketId, UnixMillis};
+use tidewater_types::{MarketId, Price, UnixMillis};
 
 use self::distress::Turns;
 use self::liquidation::CutAccounts;
@@ -42,6 +43,10 @@ pub struct Risk {
     /// When the first of each unsettled market's bankrupt losers began to wait for prices.
     waits: BTreeMap<MarketId, UnixMillis>,
 
+    // Derived.
+    /// As the last seal left them.
+    marks: Vec<Price>,
+
     // Local to this engine.
     liquidations: u64,
     budget_halvings: u32,
@@ -56,7 +61,8 @@ impl Risk {
         visit("waits_by_market", &mut Whole(&mut self.waits));
     }
 
-    pub fn derive(&self, accounts: &mut Accounts, markets: &Markets) {
+    pub fn derive(&mut self, accounts: &mut Accounts, markets: &Markets) {
+        self.marks = markets.iter().map(|market| market.mark).collect();
         self.pledges().for_each(|(it, amount)| accounts.owe(markets, it.debtor, amount));
     }
 

@@ -20,7 +20,7 @@ impl Engine {
         self.refusals.clear();
         let step_ms = time.saturating_sub(self.clock.now());
         self.clock.advance(time);
-        self.shares.advance(self.clock.now(), self.policy.get());
+        self.shares.advance(self.clock.now(), self.policy.get(), self.block.rules());
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
         self.trading().clear_due(step_ms);
@@ -87,6 +87,7 @@ impl Engine {
         self.risk_pass().liquidate(distressed, terms.draw);
         self.trading().follow_trades();
         self.run_takes(terms, notify);
+        self.risk_pass().enforce_budgets();
         self.run_phase(Phase::Last, notify);
     }
 

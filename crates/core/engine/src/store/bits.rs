@@ -10,6 +10,12 @@ impl Bits {
         self.0[word] |= 1 << (number % u64::BITS);
     }
 
+    pub fn remove(&mut self, number: u32) {
+        if let Some(word) = self.0.get_mut((number / u64::BITS) as usize) {
+            *word &= !(1 << (number % u64::BITS));
+        }
+    }
+
     #[inline(always)]
     pub fn prefetch(&self, number: u32) {
         self.0.get((number / u64::BITS) as usize).inspect(|&word| super::prefetch(word));

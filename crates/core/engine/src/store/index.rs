@@ -199,6 +199,13 @@ impl Index {
         prefetch(home.wrapping_add(1));
     }
 
+    /// Follows that, and waits for the first group if the prefetch was dropped.
+    #[inline(always)]
+    pub fn fetch(&self, hash: u32) {
+        let segment = &self.segments[segment_of(hash)];
+        std::hint::black_box(segment.groups[segment.at(hash)].passed);
+    }
+
     #[inline(always)]
     fn home(&self, hash: u32) -> *const Group {
         let segment = &self.segments[segment_of(hash)];

@@ -148,6 +148,26 @@ impl<T: Clone + Default, const N: usize> Pages<T, N> {
         place
     }
 
+    /// As so many pushes, but it finds each page once.
+    #[inline(always)]
+    pub fn extend_with(&mut self, count: usize, mut item: impl FnMut(usize) -> T) {
+        let mut done = 0;
+        while done < count {
+            let (number, at) = (self.len / N, self.len % N);
+            let Some(Some(page)) = self.own.get_mut(number) else {
+                self.push(item(done));
+                done += 1;
+                continue;
+            };
+            let cells = &mut page[at..N.min(at + count - done)];
+            self.len += cells.len();
+            for cell in cells {
+                *cell = item(done);
+                done += 1;
+            }
+        }
+    }
+
     #[cold]
     fn add_page(&mut self) {
         let page: Page<T, N> = boxed(vec![T::default(); N]);

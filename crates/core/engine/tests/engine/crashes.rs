@@ -33,11 +33,11 @@ fn a_crash_of_40000_accounts_takes_few_bounded_blocks_and_conserves_money() {
     lever_up(&mut venue, A, 100, 40_000, 1000);
     assert_eq!(venue.open_interest(A), 360_000);
     venue.move_marks(&[(A, 5_000)]);
-    let mut twin = restored(&venue.engine.snapshot());
+    let mut replica = restored(&venue.engine.snapshot());
     for block in 0.. {
         assert!(block < 30, "liquidation is slow");
         assert!(fills(&venue.seal()).len() <= MAX_LIQUIDATION_STEPS / 2);
-        assert_eq!(twin.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
+        assert_eq!(replica.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
         if venue.open_interest(A) == 0 {
             break;
         }
@@ -147,8 +147,8 @@ fn funding_for_60000_accounts_is_spread_over_blocks_and_nobody_can_trade_out_of_
     venue.wait(3_600_000);
     venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(10_000))]));
     let mut blocks: Vec<Vec<Record>> = vec![venue.seal()];
-    let mut twin = restored(&venue.engine.snapshot());
-    std::mem::swap(&mut twin, &mut venue.engine);
+    let mut replica = restored(&venue.engine.snapshot());
+    std::mem::swap(&mut replica, &mut venue.engine);
     venue.cross(A, other, last, 9);
     blocks.push(venue.seal());
     assert_conserved(&venue.engine, venue.deposits);

@@ -1,4 +1,4 @@
-//! The engine against the reference model, and against a twin that is restored from snapshots.
+//! The engine against the reference model, and against a replica that is restored from snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +19,7 @@ struct Trial {
     seed: u64,
     traffic: Traffic,
     engine: Engine,
-    twin: Engine,
+    replica: Engine,
     reference: Reference,
     /// The books, as a reader of the blocks would keep them.
     levels: BTreeMap<(MarketId, Side, Price), u64>,
@@ -40,7 +40,7 @@ fn kind(record: &Record) -> String {
         Record::Fired(it) => format!("Fired{}", variant(it.0.result().2)),
         Record::Removed { cause, .. } => format!("Removed{}", variant(cause)),
         Record::Fill(fill) if fill.maker.order.is_none() => "Deleveraged".into(),
-        Record::Fill(fill) if fill.taker.order.is_none() => "Liquidated".into(),
+        Record::Fill(fill) if fill.taker.order.is_none() && fill.taker.fee.0 == 0 => "Liquidated".into(),
         Record::Insurance { amount, .. } if amount.0 < 0 => "Penalty".into(),
         Record::Detail { detail: detail::Detail::Margin { .. }, .. } => "Lacking".into(),
         Record::Detail { detail: detail::Detail::CUT, .. } => "Cut".into(),
@@ -89,8 +89,8 @@ fn as_sent(mut record: Record) -> Record {
 impl Trial {
     /// The reference keeps no ledger. It is given only what the engine admitted, so a refusal must change nothing else.
     fn commit(&mut self, time: u64, batch: &[Routed]) {
-        self.twin.set_shortcuts(Shortcuts::NONE);
-        let [(notices, refused), twins] = [&mut self.engine, &mut self.twin].map(|engine| {
+        self.replica.set_shortcuts(Shortcuts::NONE);
+        let [(notices, refused), replicas] = [&mut self.engine, &mut self.replica].map(|engine| {
             let mut notices = Vec::new();
             engine.advance(time);
             engine.apply(batch, &mut |gateway, notice| notices.push((gateway, notice)));
@@ -110,7 +110,7 @@ impl Trial {
         self.seen.extend(refused.first().map(variant));
         self.reference.advance(time);
         assert_eq!(notices, self.reference.apply(&admitted), "seed {}", self.seed);
-        assert_eq!((notices, refused), twins, "seed {}", self.seed);
+        assert_eq!((notices, refused), replicas, "seed {}", self.seed);
     }
 
     fn seal(&mut self) {
@@ -134,7 +134,7 @@ impl Trial {
                 Record::Level { market, side, price, size } => {
                     _ = self.levels.insert((market, side, price), size);
                 }
-                // The rule is pinned in `cost.rs`. The twin shows that it depends on nothing but the state.
+                // The rule is pinned in `cost.rs`. The replica shows that it depends on nothing but the state.
                 Record::Detail { detail: tidewater_types::detail::Detail::Cost(_), .. } => {}
                 record => {
                     assert_eq!(
@@ -148,9 +148,13 @@ impl Trial {
         }
         assert_eq!(expected.next(), None, "seed {seed}");
         assert_eq!(notices, expected_notices, "seed {seed}");
-        assert_eq!(self.twin.seal(seal, &mut |_, _| {}), block, "seed {seed}: the restored twin differs");
+        assert_eq!(
+            self.replica.seal(seal, &mut |_, _| {}),
+            block,
+            "seed {seed}: the restored replica differs"
+        );
         if self.traffic.one_in(15) {
-            self.twin = restored(&self.twin.snapshot());
+            self.replica = restored(&self.replica.snapshot());
         }
         assert_conserved(&self.engine, self.reference.deposits());
         for (id, (balance, _)) in (0..).zip(audit(&self.engine).accounts) {
@@ -170,7 +174,7 @@ impl Trial {
     fn ask(&mut self) {
         let asker = SenderId(self.traffic.rng.random_range(0..16u32).saturating_sub(8));
         for (query, answer) in self.reference.answers(asker) {
-            for engine in [&self.engine, &self.twin] {
+            for engine in [&self.engine, &self.replica] {
                 assert_eq!(
                     engine.query(asker, &query).map(without_liquidation_prices).as_ref(),
                     Some(&answer),
@@ -180,7 +184,7 @@ impl Trial {
             }
         }
         for &Entry { sender, key, .. } in self.traffic.made.iter().rev().step_by(7).take(40) {
-            for engine in [&self.engine, &self.twin] {
+            for engine in [&self.engine, &self.replica] {
                 assert_eq!(
                     engine.fate(sender, key),
                     self.reference.fate(OrderRef { sender, key }),
@@ -198,7 +202,7 @@ fn run(seed: u64) -> BTreeSet<String> {
         seed,
         traffic: Traffic::new(seed),
         engine: Engine::new(&genesis),
-        twin: restored(&Engine::new(&genesis).snapshot()),
+        replica: restored(&Engine::new(&genesis).snapshot()),
         reference: Reference::new(&genesis),
         levels: BTreeMap::new(),
         balances: BTreeMap::new(),
@@ -275,7 +279,8 @@ fn the_engine_agrees_with_the_reference_model() {
         Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
         BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin AwaitsApproval UnknownProposal \
         Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded \
-        FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry RemovedExpired TriggerReached NotLinkable";
+        FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry RemovedExpired TriggerReached NotLinkable \
+        TotalValue LossLimit LeverageNotGranted NoGrant Breach RemovedBreach Closed";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

@@ -6,6 +6,7 @@ use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::balance::Transfer;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
+use tidewater_types::grants::{Budget, Closure, Delegation, Dismissal, Lift, LossLimit, OnBreach};
 use tidewater_types::label::Label;
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers, Tier};
 use tidewater_types::orders::{Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection};
@@ -34,6 +35,8 @@ pub struct Traffic {
     /// Accounts have leverage, fees and supervisors of their own, and markets have tiers.
     has_own_terms: bool,
     has_named_operators: bool,
+    /// Most grants have budgets, if the rules know them. Otherwise every grant lets its agent set leverage.
+    has_budgets: bool,
     marks: Vec<u32>,
     /// The first, and up to three that follow the traders.
     oracles: Vec<SenderId>,
@@ -63,6 +66,7 @@ impl Traffic {
             huge,
             has_own_terms: !seed.is_multiple_of(3),
             has_named_operators: seed % 5 == 4,
+            has_budgets: seed % 11 >= 8,
             marks,
             oracles: [1]
                 .into_iter()
@@ -104,7 +108,8 @@ impl Traffic {
 
     pub fn tick(&mut self) -> u64 {
         let step = self.rng.random_range(0..200);
-        let longest = if self.has_named_operators { 13 * 3_600_000 } else { 3_600_000 };
+        let longest =
+            if self.has_named_operators || self.draws_budgets() { 13 * 3_600_000 } else { 3_600_000 };
         let step = self.mostly(step, &[3_000, 3_000, 9_990, 12_000, 31_000, longest]);
         self.now += step;
         self.mostly(self.now, &[0])
@@ -537,13 +542,58 @@ impl Traffic {
         (SenderId::OPERATOR, Action::Operate(operation.into()))
     }
 
+    fn draws_budgets(&self) -> bool {
+        self.has_budgets && self.rules.has(fixes::Fix::GrantsHaveBudgets)
+    }
+
+    fn budget(&mut self) -> Budget {
+        let most = |it: &mut Self, parts: &[i128]| Money(it.value().0 / it.pick(parts));
+        let loss = (!self.one_in(4)).then(|| LossLimit {
+            max_loss: most(self, &[4, 32, 256, 2048]),
+            on_breach: self.pick(&[OnBreach::Close, OnBreach::Close, OnBreach::Freeze]),
+            max_slippage_bps: self.slippage(),
+        });
+        let total = most(self, &[1, 1, 4]);
+        Budget { max_total_value: self.pick(&[None, Some(total), Some(total), Some(Money(1 << 100))]), loss }
+    }
+
+    fn slippage(&mut self) -> u16 {
+        self.pick(&[0, 50, 100, 100, 101, 300, u16::MAX])
+    }
+
+    fn message_on_budgets(
+        &mut self,
+        owner: SenderId,
+        account: AccountId,
+        agent: SenderId,
+    ) -> (SenderId, Action) {
+        let markets = (0..self.pick(&[0, 0, 0, 1, 3])).map(|_| self.market()).collect();
+        let (closer, max_slippage_bps) = (self.pick(&[owner, owner, SenderId(8)]), self.slippage());
+        match self.rng.random_range(0..16) {
+            0..4 => (owner, Lift { account, agent }.into()),
+            4 => (closer, Dismissal { account, agent, max_slippage_bps }.into()),
+            5 => (closer, Closure { account, markets, max_slippage_bps }.into()),
+            _ => {
+                let limits =
+                    Limits { max_order_value: self.one_in(8).then(|| self.value()), ..Limits::default() };
+                let (expires, budget, may_set_leverage) =
+                    (self.one_in(8).then(|| self.time()), self.budget(), self.one_in(2));
+                (
+                    owner,
+                    Delegation { account, agent, markets, expires, limits, budget, may_set_leverage }.into(),
+                )
+            }
+        }
+    }
+
     fn entry(&mut self) -> Entry {
         let account = AccountId(self.number(ACCOUNTS));
         let owner = SenderId(2 + account.0 % OWNERS);
         let usual = SenderId(2 + OWNERS + account.0 % 2);
         let agent = self.mostly(usual, &[0, 3, 8, 9, 10, u32::MAX].map(SenderId));
-        let trader = self.pick(&[owner, owner, agent]);
-        let (sender, action) = match self.rng.random_range(0..133) {
+        let trader = self.pick(&[owner, if self.draws_budgets() { agent } else { owner }, agent]);
+        let (sender, mut action) = match self.rng.random_range(0..133) {
+            _ if self.draws_budgets() && self.one_in(8) => self.message_on_budgets(owner, account, agent),
             // Early on, few positions or orders keep a market from being isolated.
             _ if self.has_own_terms && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
                 self.own_terms(trader, account)
@@ -641,6 +691,12 @@ impl Traffic {
             41..45 => (SenderId::OPERATOR, Action::Operate(self.operation().into())),
             _ => (trader, Action::Place(self.order(account))),
         };
+        if let Some(grant) = action
+            .delegation()
+            .filter(|_| !self.has_budgets && self.rules.has(fixes::Fix::LeverageNeedsGrant))
+        {
+            action = Delegation { may_set_leverage: true, ..grant }.into();
+        }
         Entry { sender: self.mostly(sender, &[agent, owner]), key: self.key(), action }
     }
 }

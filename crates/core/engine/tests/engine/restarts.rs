@@ -62,8 +62,8 @@ fn narrow(agents: usize) -> [(Engine, Block); 2] {
     let grants: Vec<Entry> = (pairs.iter())
         .map(|&((owner, account), agent)| venue.entry(owner, grant(account, agent, vec![MarketId(0)])))
         .collect();
-    let twin = restored(&venue.engine.snapshot());
-    [std::mem::replace(&mut venue.engine, Engine::new(&crate::venue::genesis())), twin].map(|engine| {
+    let replica = restored(&venue.engine.snapshot());
+    [std::mem::replace(&mut venue.engine, Engine::new(&crate::venue::genesis())), replica].map(|engine| {
         venue.engine = engine;
         grants.iter().for_each(|grant| _ = venue.commit(grant.clone()));
         let block = venue.engine.seal(Venue::SEAL, &mut |_, _| {});
@@ -73,6 +73,6 @@ fn narrow(agents: usize) -> [(Engine, Block); 2] {
 
 #[test]
 fn a_narrower_grant_costs_the_same_on_a_replica_that_has_restarted() {
-    let [(_, block), (_, twins)] = narrow(1);
-    assert_eq!(block, twins);
+    let [(_, block), (_, replicas)] = narrow(1);
+    assert_eq!(block, replicas);
 }

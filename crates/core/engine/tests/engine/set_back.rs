@@ -20,7 +20,7 @@ const ACCOUNT: AccountId = AccountId(0);
 const WITHDRAW: Action = Action::Withdraw { account: ACCOUNT, amount: Money(DOLLAR) };
 
 /// The value of the other rules that has the same bytes.
-fn twin<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
+fn replica<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
     T::try_from_slice(&codec::encode(value)).unwrap()
 }
 
@@ -33,7 +33,7 @@ struct Old {
 impl Old {
     /// With a funded owner, and a fresh price.
     fn ahead() -> Self {
-        let mut old = Self { engine: v3::Engine::new(&twin(&genesis())), now: START, keys: 1 << 40 };
+        let mut old = Self { engine: v3::Engine::new(&replica(&genesis())), now: START, keys: 1 << 40 };
         for operation in [
             Operation::ListMarket(spec("TIDE")),
             Operation::Onboard { public_key: public_key(2), weight: 1 },
@@ -62,15 +62,15 @@ impl Old {
             signatory: None,
         };
         self.engine.advance(self.now);
-        self.engine.apply(&[twin(&routed)], &mut |_, _| {});
-        self.engine.seal(twin(&Venue::SEAL), &mut |_, _| {});
+        self.engine.apply(&[replica(&routed)], &mut |_, _| {});
+        self.engine.seal(replica(&Venue::SEAL), &mut |_, _| {});
     }
 
     fn set_back(&mut self, to: UnixMillis) {
         self.engine.advance(to);
-        let height: Height = twin(&self.engine.header().height);
-        self.engine.enter_epoch_of(twin(&height.in_epoch(height.epoch().next())));
-        self.engine.seal(twin(&Seal { complete: to, ..Venue::SEAL }), &mut |_, _| {});
+        let height: Height = replica(&self.engine.header().height);
+        self.engine.enter_epoch_of(replica(&height.in_epoch(height.epoch().next())));
+        self.engine.seal(replica(&Seal { complete: to, ..Venue::SEAL }), &mut |_, _| {});
         assert_eq!(self.engine.header().time, to);
         self.now = to + 1_000;
     }

@@ -253,14 +253,14 @@ struct Pair {
     lazy: Venue,
     eager: Venue,
     /// The lazy one, restored from snapshots.
-    twin: Venue,
+    replica: Venue,
     sent: Vec<(SenderId, Key)>,
 }
 
 impl Pair {
     fn send(&mut self, sender: SenderId, action: Action) -> Key {
         let entry = self.lazy.entry(sender, action);
-        for venue in [&mut self.lazy, &mut self.twin, &mut self.eager] {
+        for venue in [&mut self.lazy, &mut self.replica, &mut self.eager] {
             venue.commit(entry.clone());
         }
         self.sent.push((sender, entry.key));
@@ -292,8 +292,8 @@ impl Pair {
 
     /// Says whether any dead order is left.
     fn seal(&mut self, restores: bool) -> bool {
-        let (lazy, twin, eager) = (self.lazy.seal(), self.twin.seal(), self.eager.seal());
-        assert!(lazy == twin && self.lazy.engine.header() == self.twin.engine.header());
+        let (lazy, replica, eager) = (self.lazy.seal(), self.replica.seal(), self.eager.seal());
+        assert!(lazy == replica && self.lazy.engine.header() == self.replica.engine.header());
         assert_eq!(fills(&lazy), fills(&eager));
         for (sender, key) in self.sent.drain(..) {
             assert_eq!(self.lazy.effect(sender, key), self.eager.effect(sender, key));
@@ -306,7 +306,7 @@ impl Pair {
             assert!(open_orders(&self.lazy, account) == open_orders(&self.eager, account));
         }
         if restores {
-            self.twin.engine = restored(&self.twin.engine.snapshot());
+            self.replica.engine = restored(&self.replica.engine.snapshot());
         }
         self.lazy.engine.resting_orders() > self.eager.engine.resting_orders()
     }
@@ -318,7 +318,7 @@ const ACCOUNTS: u32 = 3;
 fn nobody_can_tell_a_dead_order_from_one_that_has_gone() {
     let owner = |account: AccountId| SenderId(2 + account.0);
     let agents = [SenderId(2 + ACCOUNTS), SenderId(3 + ACCOUNTS)];
-    let [lazy, eager, twin] = [(); 3].map(|()| {
+    let [lazy, eager, replica] = [(); 3].map(|()| {
         let mut venue = Venue::new();
         venue.list("OTHER");
         let accounts: Vec<_> = (0..ACCOUNTS).map(|_| venue.open(25_000 * DOLLAR).1).collect();
@@ -329,12 +329,12 @@ fn nobody_can_tell_a_dead_order_from_one_that_has_gone() {
         venue
     });
     let (mut pair, mut rng) =
-        (Pair { lazy, eager, twin, sent: Vec::new() }, Xoshiro256PlusPlus::seed_from_u64(1));
+        (Pair { lazy, eager, replica, sent: Vec::new() }, Xoshiro256PlusPlus::seed_from_u64(1));
     let (mut quotes, mut blocks_with_dead) = (Vec::new(), 0);
     for block in 0..60 {
         // Each step has a tick of its own, in which a sweep changes no priority.
         for step in 0..20 {
-            [&mut pair.lazy, &mut pair.eager, &mut pair.twin].into_iter().for_each(|venue| venue.wait(2));
+            [&mut pair.lazy, &mut pair.eager, &mut pair.replica].into_iter().for_each(|venue| venue.wait(2));
             let (account, market) =
                 (AccountId(rng.random_range(0..ACCOUNTS)), MarketId(rng.random_range(0..2)));
             let sender = *[agents[0], agents[0], agents[1], owner(account)].choose(&mut rng).unwrap();

@@ -64,9 +64,9 @@ fn holders_whose_timers_fill_a_block_take_one_turn_each() {
         bid(&mut venue, agent, quiet.1, 1);
         venue.wait(200);
         assert!(!removes(&venue.seal(), agent, cause), "the timer should be waiting");
-        let mut twin = restored(&venue.engine.snapshot());
+        let mut replica = restored(&venue.engine.snapshot());
         assert!(removes(&venue.seal(), agent, cause));
-        assert_eq!(twin.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
+        assert_eq!(replica.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
     }
 }
 

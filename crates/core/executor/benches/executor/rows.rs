@@ -16,6 +16,8 @@ pub enum Change {
     Deadlines,
     /// Every grant has limits, which no order reaches.
     LimitedGrants,
+    /// Every grant has a total value and a loss limit, which no account reaches. It needs rules 6.
+    Budgets,
     /// Every account has chosen its leverage in each of its markets.
     ChosenLeverage,
     /// Every market has tiers of leverage. Its open interest soon passes the first, and no position does.
@@ -36,7 +38,7 @@ use Change::*;
 const MASS_QUOTES: Change = Text("replace = 10, take = 1 }", "replace = 10, take = 1, mass_quote = 0.6 }");
 
 /// A row's name, its workload, its seconds, and its changes.
-pub const ROWS: [(&str, &str, u64, &[Change]); 23] = [
+pub const ROWS: [(&str, &str, u64, &[Change]); 24] = [
     ("sustained", "sustained", 14, &[]),
     ("good-till-cancelled", "sustained", 14, &[Text("quote = 45,", "quote = 35, limit = 10,")]),
     // 98% of the traffic.
@@ -48,6 +50,7 @@ pub const ROWS: [(&str, &str, u64, &[Change]); 23] = [
     ("labels", "sustained", 14, &[Labels]),
     ("deadlines", "sustained", 14, &[Deadlines]),
     ("limited-grants", "sustained", 14, &[LimitedGrants]),
+    ("budgets", "sustained", 14, &[Budgets]),
     ("chosen-leverage", "sustained", 14, &[ChosenLeverage]),
     ("mass-quotes", "sustained", 14, &[MASS_QUOTES, ShortLadders]),
     ("tiers", "sustained", 14, &[Tiers]),

@@ -8,6 +8,7 @@ use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::OrderRef;
 use tidewater_types::dag::Anchor;
+use tidewater_types::grants::{Budget, Delegation, LossLimit};
 use tidewater_types::later::Delimited;
 use tidewater_types::margin::{LeverageChoice, MarketTiers, Tier};
 use tidewater_types::orders::{Ladder, LimitedGrant, Limits, MAX_CANCELS, MAX_SLOTS, Placement, Predecessor};
@@ -46,6 +47,7 @@ const MOST_WAKING_ENTRIES: usize = 4_000;
 /// They make a grant 2 KB long.
 const GRANT_MARKETS: usize = 1_000;
 const TIER_LOTS: u64 = 20_000;
+const AMPLE_BUDGET: Money = Money(1 << 44);
 const AMPLE_LIMITS: Limits = Limits {
     max_order_value: Some(Money(1 << 40)),
     max_position_value: Some(Money(1 << 50)),
@@ -87,6 +89,8 @@ struct Traffic {
     beats: Vec<Beat>,
     now_us: Micros,
     keys: u128,
+    /// By gateway.
+    serials: [u32; REPLICAS],
     senders: u32,
     marks: Vec<Price>,
     traders: Vec<Trader>,
@@ -176,7 +180,11 @@ impl Traffic {
                 self.operate(Operation::OpenAccount { owner, deposit: Money(deposit) });
                 self.owners.insert(account, owner);
                 let (agent, markets, expires, limits) = (sender, Vec::new(), None, AMPLE_LIMITS);
-                let grant = if self.changes.contains(&Change::LimitedGrants) {
+                let grant = if self.changes.contains(&Change::Budgets) {
+                    let loss = Some(LossLimit::new(AMPLE_BUDGET));
+                    let budget = Budget { max_total_value: Some(AMPLE_BUDGET), loss };
+                    Delegation { budget, ..Delegation::new(account, agent) }.into()
+                } else if self.changes.contains(&Change::LimitedGrants) {
                     Action::GrantWithin(LimitedGrant { account, agent, markets, expires, limits }.into())
                 } else {
                     Action::Grant { account, agent, markets, expires }
@@ -195,16 +203,12 @@ impl Traffic {
     }
 
     fn choose_leverage(&mut self, population: &Population) {
-        for (place, member) in population.members().enumerate() {
+        for member in population.members() {
             for account in population.accounts(member).map(AccountId) {
                 for market in population.markets(member) {
                     let choice = LeverageChoice { account, market, leverage: Some(10), isolated: false };
                     self.advance(self.now_us + SETUP_GAP_US);
-                    self.send(
-                        self.traders[place].sender,
-                        Action::SetLeverage(Delimited(choice).into()),
-                        false,
-                    );
+                    self.send(self.owners[&account], Action::SetLeverage(Delimited(choice).into()), false);
                 }
             }
         }
@@ -362,7 +366,10 @@ impl Traffic {
         let shard = HolderId(sender.0).shard(SHARDS);
         let lane = LaneId { shard, replica: ReplicaId(replica), kind, incarnation: Incarnation(1) };
         let entry = Entry { sender, key, action };
-        let attempt = Some(Attempt { is_heavy: kind == LaneKind::Heavy, ..Attempt::default() });
+        let serial = &mut self.serials[usize::from(replica)];
+        *serial += 1;
+        let attempt =
+            Some(Attempt { serial: *serial, is_heavy: kind == LaneKind::Heavy, ..Attempt::default() });
         let routed = Routed { attempt, ..Routed::new(GatewayId(replica.into()), Stamp::at(time), entry) };
         codec::append(beat.bodies.entry(lane).or_default(), &routed);
         key

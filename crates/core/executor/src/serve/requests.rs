@@ -59,9 +59,8 @@ impl Requests {
             out.send(gateway, ToGateway::Identified { time: reader.engine.header().time, keys });
         });
         self.look_ups.serve(KEYS_PER_POLL, |gateway, keys| {
-            let (old, recent): (Vec<Notice>, Vec<Notice>) = (keys.into_iter())
-                .map(|(sender, key)| Notice { sender, key, fate: reader.engine.fate(sender, key) })
-                .partition(|notice| notice.fate == Fate::TooOld);
+            let (old, recent): (Vec<Notice>, Vec<Notice>) =
+                reader.engine.fates(&keys).into_iter().partition(|notice| notice.fate == Fate::TooOld);
             for of_one in old.chunk_by(|a, b| a.sender == b.sender) {
                 let sender = of_one[0].sender;
                 let asker = reader.engine.identity(sender).unwrap_or(Identity::PUBLIC);

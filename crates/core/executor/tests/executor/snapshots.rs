@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_archivist::Backlog;
 use tidewater_executor::{Executor, Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::peer::{Message, ToExecutor};
@@ -53,6 +54,32 @@ fn a_snapshot_is_reported_only_once_it_is_on_disk() {
     world.node(executor(0)).disk_stalled = false;
     world.wait_ms(2);
     assert!(world.node(executor(0)).reported_snapshot > before);
+}
+
+#[test]
+fn a_snapshot_is_not_written_before_the_input_of_its_blocks() {
+    let mut world = World::with_venue(1, frequent());
+    let before = world.files(executor(0), "snapshot");
+    world.node(executor(0)).disk.hold_files(Some("input"));
+    world.trade_ms(3_000, 1);
+    assert_eq!(world.files(executor(0), "snapshot"), before);
+    world.node(executor(0)).disk.hold_files(None);
+    world.wait_ms(2);
+    assert_ne!(world.files(executor(0), "snapshot"), before);
+}
+
+#[test]
+fn no_records_are_given_up_while_a_snapshot_takes_long_to_write() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog = Backlog { run_bytes: 20_000, derived_bytes: 200_000, ..Backlog::default() };
+    let disk = world.kill(executor(0));
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(100);
+    let before = world.node(executor(0)).reported_snapshot;
+    world.node(executor(0)).disk.hold_files(Some("snapshot"));
+    world.trade_ms(5_000, 50);
+    assert_eq!(world.node(executor(0)).reported_snapshot, before);
+    assert_eq!(world.metric(executor(0), "archive_deferred_blocks_total"), 0.0);
 }
 
 #[test]

@@ -115,10 +115,10 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
             capacity: None,
             blocked_ms: 0,
             clock: Default::default(),
-            cancels: cut,
+            wanted: cut,
         };
         let before = sequencer.clone();
-        let mut anchor = sequencer.next(&parent, &others, &own, &linked, choices);
+        let (mut anchor, _) = sequencer.next(&parent, &others, &own, &linked, choices);
         assert_eq!(anchor.height, Height(number));
         if number == TAMPERED {
             lie(&mut anchor);

@@ -46,7 +46,7 @@ pub struct Node {
     pub reported_unarchived: u64,
     pub reported_disk_low: bool,
     /// The last anchor that its primary has sent, once it has been asked.
-    followed: Option<u64>,
+    pub followed: Option<u64>,
 }
 
 /// All bulk messages to one node share a link of this speed.

@@ -59,7 +59,9 @@ impl Copies {
             let out_of_time = now_us >= copy.arrived_us + limit_us;
             let silent = mem::replace(&mut copy.out_of_time, out_of_time) && out_of_time;
             let is_over = stranded || lost || !cx.venue.is_live(cx.now);
-            if silent && !is_over && !copy.answered && matches!(copy.stage, Stage::Sent(_) | Stage::Parked) {
+            // One that has just been put back is about to be sent again.
+            let is_stuck = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.check_every_us();
+            if silent && !is_over && !copy.answered && uncommitted && !is_stuck {
                 (copy.answered, copy.out_of_time) = (true, false);
                 self.tally.count(&Verdict::InDoubt);
                 let reply = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::InDoubt };

@@ -1,5 +1,5 @@
 //! Throttles that only an outcome shows: a mass quote that the engine cut down to its cancels, and an order that it rejected
-//! as overloaded. Their workers counted them as admitted, and are told so that the operator sees the truth.
+//! as overloaded. Their workers passed them, and are told so that the operator sees who is throttled.
 
 use std::collections::BTreeMap;
 

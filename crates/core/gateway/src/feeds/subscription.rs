@@ -7,7 +7,7 @@ use tidewater_types::login::Generation;
 use tidewater_types::margin::MarginView;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Action, Entry, Height, HolderId, MarketId, SenderId, UnixMillis};
+use tidewater_types::{Entry, Height, HolderId, MarketId, SenderId, UnixMillis};
 
 use crate::ConnectionId;
 use crate::limits::CURSOR_EVERY_BLOCKS;
@@ -201,13 +201,10 @@ impl Subscription {
         };
         grant.expires.is_some_and(|expires| block.header.time >= expires)
             || records.iter().any(|record| match record {
-                Record::Ran { entry: Entry { action: Action::GrantWithin(grant), .. }, .. } => {
-                    grant.agent == self.interest.asker
+                Record::Ran { entry: Entry { action, .. }, .. } => {
+                    let revoked = action.revocation().map(|(_, agent)| agent);
+                    revoked.or(action.delegation().map(|it| it.agent)) == Some(self.interest.asker)
                 }
-                Record::Ran { entry, .. } => matches!(
-                    entry.action,
-                    Action::Grant { agent, .. } | Action::Revoke { agent, .. } if agent == self.interest.asker
-                ),
                 _ => false,
             })
     }

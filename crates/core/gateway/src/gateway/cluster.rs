@@ -16,6 +16,7 @@ use super::Gateway;
 use crate::copies::Word;
 use crate::pending::Ticket;
 use crate::queries::{Question, Waiter, is_final, shows_open_block, unmarked};
+use crate::repeats::Repeats;
 use crate::seen::Seen;
 
 /// The longest time between two polls, and so the grain of every timeout.
@@ -30,6 +31,11 @@ impl Gateway {
     /// Takes feeds from these, best first, if there are any. Call it before the first poll.
     pub fn use_relays(&mut self, relays: &[NodeId], layout: &Layout) {
         self.feeds.supply = Supply::new(relays, &Timers::of(layout));
+    }
+
+    /// Says how many gateways stand beside its replica, itself included.
+    pub fn set_neighbours(&mut self, neighbours: usize, layout: &Layout) {
+        self.repeats = Repeats::new(Timers::of(layout), neighbours);
     }
 
     fn fail(&mut self, now: Now, id: u64, error: QueryError) {
@@ -122,9 +128,7 @@ impl Gateway {
             if height.is_some_and(|height| executors.is_next(from, height)) {
                 self.venue.note_move();
             }
-            if height > Some(executors.height(from)) {
-                self.ailments.hear_block(now.mono_us, from);
-            }
+            self.health_check.hear_progress(now.mono_us, from, height > Some(executors.height(from)), time);
             executors.heard(now.mono_us, from, height, time);
             self.venue.hear_time(now, executors.height(from).epoch(), time);
         }
@@ -202,9 +206,9 @@ impl Machine for Gateway {
             ToGateway::DisksFull(height, are_full) => {
                 self.copies.full_disks.hear(now.mono_us, height, are_full)
             }
-            ToGateway::Slow(is_slow) => self.ailments.set_slow(from, is_slow),
+            ToGateway::Slow(is_slow) => self.health_check.set_slow(from, is_slow),
             ToGateway::CutOff(is_cut_off) => {
-                self.ailments.set_cut_off(now.mono_us, from, is_cut_off);
+                self.health_check.set_cut_off(now.mono_us, self.venue.clock(now), from, is_cut_off);
                 if let Some(workers) = self.routes.shard_of(from) {
                     workers.hear_cut_off(now.mono_us, from, is_cut_off);
                 }
@@ -257,7 +261,7 @@ impl Machine for Gateway {
                 if let Some(rank) = self.routes.executors.answered_probe(now.mono_us, from) {
                     // Only a worker would say that its replica is cut off too.
                     if self.routes.workers.iter().any(|workers| workers.peers.is_fit(rank)) {
-                        self.ailments.hear_answer(now.mono_us, from);
+                        self.health_check.hear_answer(now.mono_us, from);
                     }
                     let (copies, mut cx) = self.copies(now);
                     copies.probed(from, rank, notice, time, &mut cx);
@@ -323,7 +327,7 @@ impl Machine for Gateway {
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
         if !up {
             self.routes.link_down(peer);
-            self.ailments.link_down(peer);
+            self.health_check.link_down(peer);
             self.feeds.supply.link_down(peer);
             for id in self.queries.link_down(peer) {
                 self.fail(now, id, QueryError::Failed);
@@ -341,7 +345,7 @@ impl Machine for Gateway {
             self.draining.iter_mut().for_each(|drain| drain.excuse(now_us, gap_us));
         }
         self.review_routes(now, out);
-        if self.ailments.must_ask(now_us, self.venue.patience_us) {
+        if self.health_check.must_ask(now_us, self.venue.patience_us) {
             self.routes.executors.probe(now_us, SenderId::OPERATOR, Key::default(), out);
         }
         self.sessions.dismiss_silent(now_us);
@@ -349,8 +353,9 @@ impl Machine for Gateway {
 
         self.watermarks.await_header(|height| self.feeds.owes_header(height));
         let watermark = self.watermarks.release(now_us);
+        let repeat_us = self.repeats.every_us(self.venue.block_gap_us(now_us));
         let (copies, mut cx) = self.copies(now);
-        let copies_us = copies.poll(watermark, &mut cx, out);
+        let copies_us = copies.poll(watermark, repeat_us, &mut cx, out);
 
         while let Some(id) = self.queries.overdue(now_us, self.venue.outage_us) {
             self.fail(now, id, QueryError::Unavailable);
@@ -372,7 +377,7 @@ impl Machine for Gateway {
         let silent_us = self.routes.workers.iter().map(|workers| workers.due_us).min();
         let deadlines_us = [copies_us, silent_us, self.watermarks.due_us(), more.then_some(now_us)];
         let due_us = deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min);
-        Ok(self.gait.poll(now_us, due_us, watermark < self.venue.published(), &self.routes, out))
+        Ok(self.stall_report.poll(now_us, due_us, watermark < self.venue.published(), &self.routes, out))
     }
 
     fn status(&self, now: Now) -> Status {

@@ -10,8 +10,8 @@
 //! |---|---|
 //! | A worker's oldest copy has waited twice the usual time (40 ms at least), and none has been committed for two thirds of that | Sends that worker's cancels to a spare too, and asks the executors about the oldest copy and a later one. Second copies are held to 1 in 32, with 1,024 saved up |
 //! | The venue has gone on without that copy or without the worker's replica, or the spare's copy is committed first and the spare's replica has gone on | Leaves the worker, and sends its copies again. It leaves the workers and executors of all nearer replicas that stand still in the same move |
-//! | A worker says that its replica has been out of touch with every quorum for 40 ms, its copies have waited as long, and a spare says no such thing | Leaves it, and every executor that is cut off with it, without waiting for the takeover |
-//! | A worker has become a quarter and 8 ms slower than it was | Sends a few cancels through each spare as well, for 0.6 s. It moves to the nearest that is that much quicker, by whichever executor reports first. After two rounds that find no difference, the new pace is the usual one |
+//! | A worker says that its replica has been out of touch with every quorum for 40 ms, its copies have waited as long, and a spare whose replica answers probes says no such thing | Leaves it, and every executor that is cut off with it, without waiting for the takeover |
+//! | A worker has become a quarter and 8 ms slower than it was | Sends a few cancels through each spare as well, for 0.6 s. It moves to the nearest that is that much quicker, by whichever executor reports first. Cancels that later ones have passed do not count. After two rounds that find no difference, the new pace is the usual one |
 //! | A worker's copies take over three blocks | Holds the same trials, by orders if it carries few cancels. While they find no difference, they come 1 s apart, doubling to 32 s |
 //! | An executor is 92 ms late with a block that another has, or 8 ms late on average for half a second | Leaves it. Until then a second executor, which always reports cancels too, answers those |
 //! | Its follower is as late, or twice that if it has always been slow | Reads from its executor instead |
@@ -32,6 +32,7 @@ use tidewater_types::{
 pub use workers::Workers;
 
 use self::dealing::Dealing;
+use crate::pending::{Copy, Ticket};
 use crate::seen::Seen;
 
 /// Every quorum has one of any this many replicas, so no partition among them hides the venue's progress.
@@ -84,6 +85,26 @@ impl Routes {
     pub fn workers_of(&mut self, holder: HolderId) -> &mut Workers {
         let shard = self.shard(holder);
         &mut self.workers[usize::from(shard.0)]
+    }
+
+    /// The first word has come that a copy's key is committed.
+    #[inline]
+    pub fn delivered(&mut self, now_us: Micros, published: Height, copy: &Copy) {
+        let shard = usize::from(self.shard(copy.holder).0);
+        self.workers[shard].delivered(now_us, published, copy, &self.executors);
+    }
+
+    /// The executor of rank `witness` had not seen the key of this copy by the anchor of `time`.
+    pub fn unseen(
+        &mut self,
+        now_us: Micros,
+        ticket: Ticket,
+        copy: &Copy,
+        witness: usize,
+        time: tidewater_types::UnixMillis,
+    ) {
+        let shard = usize::from(self.shard(copy.holder).0);
+        self.workers[shard].unseen(now_us, ticket, copy, (witness, time), &self.executors);
     }
 
     pub fn executor(&self) -> Option<NodeId> {

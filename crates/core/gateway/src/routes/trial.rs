@@ -21,6 +21,7 @@ const ENOUGH_SAMPLES: u64 = 5;
 const REST_US: Micros = 10_000_000;
 /// A message is promised a block at most this far above the one that it arrived at.
 const PROMISED_BLOCKS: u64 = 3;
+const OUTDONE: &str = "another was quicker in a trial";
 
 #[derive(Clone, Copy, Default)]
 struct Mean {
@@ -147,12 +148,14 @@ impl Trials {
         Self { minds_pace, ..Self::default() }
     }
 
-    /// A copy of the worker of this rank was committed after `wait_us`, and so many `blocks`.
-    pub fn observe(&mut self, rank: usize, wait_us: Micros, blocks: u64) {
+    /// A copy that came at `arrived_us` for the worker of this rank was committed after `wait_us`, and so many `blocks`.
+    pub fn observe(&mut self, rank: usize, arrived_us: Micros, wait_us: Micros, blocks: u64) {
         if self.current == Some(rank) {
             self.waits.add(wait_us);
             self.blocks.add(blocks);
-            self.trials.iter_mut().for_each(|trial| trial.own.add(wait_us));
+            // An earlier one may have met a slowness that has ended for all.
+            let trials = self.trials.iter_mut().filter(|trial| trial.began_us <= arrived_us);
+            trials.for_each(|trial| trial.own.add(wait_us));
         }
     }
 
@@ -198,7 +201,7 @@ impl Trials {
             }
             match trial.is_passed(now_us).filter(|_| trial.is_return) {
                 Some(true) => peers.pardon(now_us, trial.rank),
-                Some(false) => peers.bar(now_us, trial.rank),
+                Some(false) => peers.bar(now_us, trial.rank, OUTDONE),
                 None => return true,
             }
             false
@@ -234,11 +237,11 @@ impl Trials {
     fn decide(&mut self, now_us: Micros, current: usize, peers: &mut Peers) {
         let spares = || self.trials.iter().filter(|trial| !trial.is_return);
         if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true)) {
-            peers.bar(now_us, current);
+            peers.bar(now_us, current, OUTDONE);
             for nearer in spares().take_while(|trial| trial.rank < winner.rank) {
                 let means_us = winner.waits.so_far().zip(nearer.waits.so_far());
                 if means_us.is_none_or(|(winners_us, its_us)| outdoes(winners_us, its_us)) {
-                    peers.bar(now_us, nearer.rank);
+                    peers.bar(now_us, nearer.rank, OUTDONE);
                 }
             }
         } else if spares().any(|trial| trial.is_won(now_us).is_none()) {

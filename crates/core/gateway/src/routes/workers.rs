@@ -7,6 +7,10 @@
 //! The worker has failed once either shows that the venue went on without it, or once it says that its
 //! replica is cut off, and another's has not been.
 //!
+//! **That a spare has said nothing counts only while its replica answers probes promptly.** When every link slows down, the
+//! spare's word is on its way: that it is cut off too, or that it holds the first copy already. When every executor stalls, first
+//! copies are reported as late as second ones.
+//!
 //! Copies are *queued* while they wait for a link that is slow and delivers: this gateway's to the worker, or the worker's to
 //! its peers. That is no silence. The worker may be left for one that proves quicker, but it keeps what it was sent.
 
@@ -31,7 +35,11 @@ struct Account {
     owed: VecDeque<Ticket>,
     /// How many of the first have been looked at for a second copy.
     hedged: usize,
+    /// When second copies last began, after a delivery.
+    hedging_us: Micros,
     delivered_us: Micros,
+    /// When the newest cancel that it has delivered was sent.
+    newest_cancel_us: Micros,
     /// The last cancel that a spare may have got committed, until the worker delivers a copy that is no older.
     overtaking: Option<Overtaking>,
     /// The timed copies that it was sent after its last delivery, oldest first.
@@ -148,7 +156,7 @@ impl Workers {
 
     /// The first word has come that a copy's key is committed.
     #[inline]
-    pub fn delivered(&mut self, now_us: Micros, published: Height, copy: &Copy) {
+    pub fn delivered(&mut self, now_us: Micros, published: Height, copy: &Copy, executors: &Executors) {
         let wait_us = now_us.saturating_sub(copy.arrived_us);
         if copy.timed && copy.is_typical && (copy.hedges.is_in_doubt() || !copy.duplicate) {
             self.wait.observe(wait_us);
@@ -158,19 +166,32 @@ impl Workers {
         let account = &mut self.accounts[rank];
         // A spare that held the worker's batch would have declined the second copy.
         if let Some(spare) = copy.hedges.spare().and_then(|it| self.peers.rank(it.worker)) {
-            let reported_us = account.overtaking.map_or(now_us, |it| it.reported_us);
-            account.overtaking =
-                Some(Overtaking { spare, sent_us: copy.since_us, sent_time: copy.stage_time(), reported_us });
+            if !executors.is_unheard(spare, copy.since_us.max(account.hedging_us)) {
+                let reported_us = account.overtaking.map_or(now_us, |it| it.reported_us);
+                account.overtaking = Some(Overtaking {
+                    spare,
+                    sent_us: copy.since_us,
+                    sent_time: copy.stage_time(),
+                    reported_us,
+                });
+            }
         } else if copy.hedges.spare().is_none() {
             account.delivered_us = now_us;
             account.overtaking.take_if(|it| it.sent_us <= copy.since_us);
             account.later.clear();
         }
+        // A cancel that later ones have passed waited in its holder's own queue. Its trial would not, at a spare that gets nothing
+        // else from that holder, so every spare would seem quicker.
+        let was_passed = copy.is_cancel() && copy.since_us + TIME_EVERY_US < account.newest_cancel_us;
+        if copy.is_cancel() && copy.hedges.is_empty() {
+            account.newest_cancel_us = account.newest_cancel_us.max(copy.since_us);
+        }
         if copy.timed
+            && !was_passed
             && !copy.hedges.is_in_doubt()
             && let Some(trials) = self.trials_by(copy)
         {
-            trials.observe(rank, wait_us, published.0.saturating_sub(copy.arrived.0));
+            trials.observe(rank, copy.arrived_us, wait_us, published.0.saturating_sub(copy.arrived.0));
         }
     }
 
@@ -182,14 +203,22 @@ impl Workers {
     }
 
     /// The executor of rank `witness` had not seen the key of this copy by the anchor of `time`.
-    pub fn unseen(&mut self, ticket: Ticket, copy: &Copy, time: UnixMillis, witness: usize) {
+    pub fn unseen(
+        &mut self,
+        now_us: Micros,
+        ticket: Ticket,
+        copy: &Copy,
+        (witness, time): (usize, UnixMillis),
+        executors: &Executors,
+    ) {
         let Stage::Sent(worker) = copy.stage else { return };
+        let Some(rank) = self.peers.rank(worker) else { return };
+        // If the way to every other replica has become longer, so has a batch's way to the leader.
+        let slower_us = executors.others_round_trip_us(now_us, rank).saturating_sub(self.round_trip_us);
         let sent_time = copy.stage_time();
         // The usual wait is a cancel's. An order enters an anchor only once it is certified.
         let proof_us = if copy.is_cancel() { 0 } else { self.round_trip_us };
-        if let Some(rank) = self.peers.rank(worker)
-            && time >= sent_time + (self.wait.patience_us() * 3 / 4 + proof_us) / 1000
-        {
+        if time >= sent_time + (self.wait.patience_us() * 3 / 4 + proof_us + slower_us) / 1000 {
             self.accounts[rank].passed_over = Some(PassedOver { ticket, sent_time, witness });
         }
     }
@@ -287,14 +316,18 @@ impl Workers {
             // A spare that is itself cut off declines nothing either. Each replica's executor shows a cut.
             let spare_went_on = !executors.stands_before(spare, sent_time);
             if spare_went_on && reported_us >= account.delivered_us + patience_us * 2 / 3 {
-                return self.fail(now_us, rank);
+                return self.fail(now_us, rank, "a second copy was committed first");
             }
             if now_us >= reported_us + patience_us / 8 {
                 account.overtaking = None;
                 // A worker that is cut off still delivers what it had passed on before.
                 if spare_went_on && executors.stands_before(rank, sent_time) {
                     executors.leave_behind(rank);
-                    return self.fail(now_us, rank);
+                    return self.fail(
+                        now_us,
+                        rank,
+                        "a second copy was committed first, and its replica stands still",
+                    );
                 }
             }
         }
@@ -304,31 +337,30 @@ impl Workers {
         if let Some(cut_off_us) = account.cut_off_us
             && now_us >= (cut_off_us + self.round_trip_us / 2).max(arrived_us + self.silence_us)
             && now_us >= account.delivered_us + self.silence_us / 2
-            && self.peers.has_steady_spare(now_us, rank)
+            && let since_us = cut_off_us.saturating_sub(self.round_trip_us / 2)
+            && self.peers.steady_spares(now_us, rank).any(|spare| !executors.is_unheard(spare, since_us))
         {
             let cut_off = self.accounts.iter().enumerate().filter(|(_, it)| it.cut_off_us.is_some());
             cut_off.for_each(|(rank, _)| executors.leave_behind(rank));
-            return self.fail(now_us, rank);
+            return self.fail(now_us, rank, "its replica is cut off");
         }
         let waited_us = |span_us: Micros| (since_us + span_us).max(account.delivered_us + span_us * 2 / 3);
-        let hedge_at_us = waited_us((patience_us * 3 / 4).max(self.silence_us).min(patience_us));
-        let silent_at_us =
-            waited_us(patience_us).max(account.queued_us.map_or(0, |at_us| at_us + patience_us));
+        let unqueued_us = account.queued_us.map_or(0, |at_us| at_us + patience_us);
+        let hedge_at_us =
+            waited_us((patience_us * 3 / 4).max(self.silence_us).min(patience_us)).max(unqueued_us);
+        let silent_at_us = waited_us(patience_us).max(unqueued_us);
         let is_silent = now_us >= silent_at_us;
         if is_silent && let Some(PassedOver { sent_time, witness, .. }) = account.passed_over {
             // Nearer replicas would have answered first. Those that stand still are cut off with this one.
             for nearer in 0..witness {
                 if executors.stands_before(nearer, sent_time + patience_us / 4000) {
                     executors.leave_behind(nearer);
-                    self.peers.bar(now_us, nearer);
+                    self.peers.bar(now_us, nearer, "its replica stands still");
                 }
             }
             // No other worker has shown that it would be quicker.
             self.wait.back_off();
-            return self.fail(now_us, rank);
-        }
-        if is_silent && executors.is_behind(rank) {
-            return self.fail(now_us, rank);
+            return self.fail(now_us, rank, "the venue has gone on without its copies");
         }
         // The answers should be here by the time that the worker counts as silent.
         let probe_at_us = self.probe_at_us.max(silent_at_us - patience_us / 4);
@@ -344,14 +376,17 @@ impl Workers {
         }
         if now_us >= hedge_at_us {
             self.silent.get_or_insert(rank);
+            if account.hedging_us <= account.delivered_us {
+                account.hedging_us = now_us;
+            }
         }
         if let Some(due_us) = [hedge_at_us, silent_at_us].into_iter().find(|&at_us| now_us < at_us) {
             self.due_us = self.due_us.min(due_us);
         }
     }
 
-    fn fail(&mut self, now_us: Micros, rank: usize) {
-        self.peers.fail(now_us, rank);
+    fn fail(&mut self, now_us: Micros, rank: usize, fault: &'static str) {
+        self.peers.fail(now_us, rank, fault);
         let account = &mut self.accounts[rank];
         (account.delivered_us, account.passed_over, account.overtaking) = (now_us, None, None);
     }

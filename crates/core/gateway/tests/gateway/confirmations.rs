@@ -109,6 +109,22 @@ fn a_follower_is_asked_for_an_accounts_past_only_once_the_open_block_is_sealed()
     }
 }
 
+/// A halt is answered before its block is sealed, and an audit shows whether each market is halted.
+#[test]
+fn a_follower_is_asked_for_an_audit_only_once_the_open_block_is_sealed() {
+    for is_in_next_block in [true, false] {
+        let (mut rig, operator) = (finalized(Some(FollowerId(0))), ConnectionId(77));
+        rig.connect(operator, &[SenderId::OPERATOR]);
+        rig.run_ms(10);
+        rig.send(operator, Request::Query { id: 1, asker: SenderId::OPERATOR, query: Query::Audit });
+        assert_eq!(rig.queried, []);
+        rig.confirm(is_in_next_block);
+        assert_eq!(rig.queried.is_empty(), is_in_next_block);
+        rig.run_ms(10);
+        assert_eq!(rig.queried, [(FOLLOWER, Query::Audit)]);
+    }
+}
+
 #[test]
 fn an_executor_gives_a_page_of_fills_while_its_block_is_open_and_one_of_orders_after_the_seal() {
     for (query, waits) in [(fills(), false), (orders(), true)] {

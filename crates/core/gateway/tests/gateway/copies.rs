@@ -114,6 +114,28 @@ fn retries_of_keys_that_ran_cannot_fill_the_gateway() {
 }
 
 #[test]
+fn a_budget_is_refused_until_the_engine_can_enforce_it() {
+    let (account, agent, max_slippage_bps) = (AccountId(0), BOB, 100);
+    let budget = grants::Budget { max_total_value: None, loss: Some(grants::LossLimit::new(Money(1))) };
+    for action in [
+        grants::Delegation { budget, ..grants::Delegation::new(account, agent) }.into(),
+        grants::Lift { account, agent }.into(),
+        grants::Dismissal { account, agent, max_slippage_bps }.into(),
+        grants::Closure { account, markets: Vec::new(), max_slippage_bps }.into(),
+    ] {
+        let mut rig = Rig::new();
+        let entry = Entry { action, ..rig.cancel() };
+        rig.submit(1, &entry);
+        assert_eq!(rig.verdicts(), [(1, Verdict::Refused(Refusal::Invalid(orders::AWAITS_FINALIZE.into())))]);
+        assert_eq!(rig.submissions, []);
+
+        rig.hear(executor(0), ToGateway::Required(seal::Rules::V6));
+        rig.submit(2, &entry);
+        rig.submission();
+    }
+}
+
+#[test]
 fn a_clients_switch_reaches_no_worker_until_the_engine_can_decode_it() {
     let mut rig = Rig::new();
     let cancel = rig.submit_cancel(1);
@@ -495,4 +517,29 @@ fn a_look_up_for_one_retry_marks_the_next_as_a_duplicate_too() {
     rig.decline(&first, Decline::Duplicate);
     rig.run_ms(5);
     assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, Verdict::Ack), (2, outcome(true))]);
+}
+
+#[test]
+fn an_idle_gateway_repeats_its_watermark_while_blocks_are_busy_and_its_neighbours_few() {
+    for (block_ms, neighbours, expected) in
+        [(20, 1, 100..=110), (20, 20, 50..=60), (20, 50, 10..=10), (100, 1, 2..=2)]
+    {
+        let mut rig = Rig::with(None, 2_000);
+        let layout =
+            venue::Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 2_000 };
+        rig.gateway.set_neighbours(neighbours, &layout);
+        rig.block_ms = block_ms;
+        rig.run_ms(1_000);
+        let mut is_told = || {
+            let told = rig.watermarks.remove(&worker(0));
+            rig.run_ms(1);
+            told.flatten().is_some()
+        };
+        is_told();
+        let count = (0..200).filter(|_| is_told()).count();
+        assert!(
+            expected.contains(&count),
+            "{count} watermarks with blocks of {block_ms} ms, among {neighbours}"
+        );
+    }
 }

@@ -42,7 +42,7 @@ fn a_notice_of_a_lone_copy_needs_no_trace() {
 }
 
 #[test]
-fn a_copy_whose_twins_outcome_overtakes_it_is_marked() {
+fn a_copy_whose_duplicates_outcome_overtakes_it_is_marked() {
     let mut rig = with_named_claims();
     let entry = rig.submit_cancel(1);
     rig.fates.insert((ALICE, entry.key), ran(&entry));

@@ -43,6 +43,24 @@ fn a_hedged_copy_is_refused_only_once_both_attempts_are() {
 }
 
 #[test]
+fn a_copy_that_two_workers_judged_is_counted_once_and_by_its_end() {
+    for (passed_by, counts) in [(Some(0), [1.0, 0.0]), (Some(1), [1.0, 0.0]), (None, [0.0, 1.0])] {
+        let rig = &mut Rig::new();
+        let entry = rig.submit_cancel(1);
+        while rig.submissions.len() < 2 {
+            rig.run_ms(1);
+        }
+        let attempts = std::mem::take(&mut rig.submissions);
+        for (_, attempt) in attempts.iter().enumerate().filter(|&(which, _)| Some(which) != passed_by) {
+            rig.decline(attempt, THROTTLED);
+        }
+        passed_by.inspect(|_| rig.notify(&entry, ran(&entry)));
+        rig.run_ms(10);
+        assert_eq!(rig.admitted_and_throttled(Class::Cancel), counts, "passed by {passed_by:?}");
+    }
+}
+
+#[test]
 fn a_copy_whose_first_worker_died_is_not_refused_for_its_second_attempt() {
     let rig = &mut Rig::new();
     let entry = rig.submit_order(1);
@@ -108,6 +126,25 @@ fn a_cancel_whose_refusal_comes_too_late_is_sent_again() {
     assert!(rig.submission().1.insist);
     rig.notify(&entry, ran(&entry));
     assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn a_cancel_that_is_about_to_be_sent_again_is_not_called_unavailable() {
+    // One of these refusals comes in the turn of the check that would call the copy in doubt.
+    for at_ms in 1_700..1_820 {
+        let rig = &mut Rig::new();
+        rig.clock_stands = true;
+        rig.run_ms(20);
+        rig.submit_cancel(1);
+        let first = rig.submission();
+        rig.run_ms(70);
+        let second = rig.submission();
+        rig.decline(&second, Decline::Duplicate);
+        rig.run_ms(at_ms - 70);
+        rig.now.mono_us += 1_000;
+        refuse(rig, &first);
+        assert!(matches!(rig.verdicts()[..], [] | [(1, Verdict::InDoubt)]), "at {at_ms} ms");
+    }
 }
 
 #[test]

@@ -126,7 +126,7 @@ pub struct Rig {
     /// Executors have been asked to confirm these. They do nothing until the test says.
     pub confirming: Vec<(NodeId, u64, Option<Query>)>,
     pub submissions: Vec<(NodeId, Submission)>,
-    pub gaits: Vec<tidewater_types::peer::Gait>,
+    pub stall_reports: Vec<tidewater_types::peer::StallReport>,
     pub shed: Vec<(NodeId, Shed)>,
     pub watermarks: BTreeMap<NodeId, Option<Height>>,
     pub queried: Vec<(NodeId, Query)>,
@@ -204,7 +204,7 @@ impl Rig {
             forgetful: BTreeSet::new(),
             confirming: Vec::new(),
             submissions: Vec::new(),
-            gaits: Vec::new(),
+            stall_reports: Vec::new(),
             shed: Vec::new(),
             watermarks: BTreeMap::new(),
             queried: Vec::new(),
@@ -555,7 +555,7 @@ impl Rig {
             Message::Executor(ToExecutor::StreamBlocks(Some(from))) => _ = self.streams.insert(node, from),
             Message::Executor(ToExecutor::StreamBlocks(None)) => _ = self.streams.remove(&node),
             Message::Executor(ToExecutor::BlocksTaken(_)) => {}
-            Message::Worker(ToWorker::Gait(gait)) => self.gaits.push(gait),
+            Message::Worker(ToWorker::StallReport(stall_report)) => self.stall_reports.push(stall_report),
             other => panic!("{node} did not expect {other:?}"),
         }
     }
@@ -640,6 +640,18 @@ impl Rig {
             }),
             Query::Account { .. } => return Err(QueryError::Forbidden),
             _ => return Err(QueryError::NotFound),
+        })
+    }
+
+    /// The cost of a class that it shows as admitted, and as throttled.
+    pub fn admitted_and_throttled(&self, class: Class) -> [f64; 2] {
+        let metrics = self.gateway.status(self.now).metrics;
+        ["admission_admitted_total", "admission_throttled_total"].map(|name| {
+            metrics
+                .iter()
+                .filter(|it| it.name == name && it.labels[0].1 == class.name())
+                .map(|it| it.value)
+                .sum()
         })
     }
 

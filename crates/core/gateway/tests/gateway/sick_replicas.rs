@@ -227,6 +227,18 @@ fn an_idle_gateway_that_is_on_the_quorums_side_of_a_cut_stays_well() {
 }
 
 #[test]
+fn a_spare_that_is_cut_off_makes_a_gateway_ail_only_until_an_anchor_commits() {
+    for commits in [true, false] {
+        let mut rig = Rig::new();
+        (rig.sealing, rig.clock_stands) = (false, !commits);
+        rig.run_ms(10);
+        rig.hear(worker(5), peer::ToGateway::CutOff(true));
+        rig.run_ms(60);
+        assert_eq!(ails(&mut rig), !commits);
+    }
+}
+
+#[test]
 fn a_probe_tells_of_a_cut_until_a_replica_beyond_it_shows_a_block() {
     let mut rig = Rig::new();
     assert!(!ails(&mut rig));
@@ -242,7 +254,7 @@ fn a_probe_tells_of_a_cut_until_a_replica_beyond_it_shows_a_block() {
 }
 
 #[test]
-fn a_gateway_ails_while_the_worker_in_use_finds_it_slow_and_is_silent_on_its_gait_while_well() {
+fn a_gateway_ails_while_the_worker_in_use_finds_it_slow_and_is_silent_on_its_stall_report_while_well() {
     let mut rig = Rig::new();
     for (replica, is_slow, ails) in [(3, true, false), (0, true, true), (0, false, false)] {
         rig.hear(worker(replica), peer::ToGateway::Slow(is_slow));
@@ -251,5 +263,5 @@ fn a_gateway_ails_while_the_worker_in_use_finds_it_slow_and_is_silent_on_its_gai
         assert_eq!(matches!(rig.take_replies().last(), Some(client::Reply::Ailing { .. })), ails);
         assert_eq!(rig.metric("gateway_slow"), f64::from(ails));
     }
-    assert_eq!(rig.gaits, []);
+    assert_eq!(rig.stall_reports, []);
 }

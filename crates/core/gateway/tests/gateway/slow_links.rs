@@ -31,6 +31,23 @@ fn a_worker_keeps_its_copies_for_as_long_as_it_says_that_they_are_queued() {
 }
 
 #[test]
+fn cancels_that_are_queued_get_no_second_copy() {
+    for is_queued in [true, false] {
+        let mut rig = Rig::new();
+        rig.committing = true;
+        rig.submit_cancel(1);
+        assert_eq!(rig.submission().0, worker(0));
+        for turn in 0..30 {
+            if is_queued {
+                tell_of_a_queue(&mut rig, turn);
+            }
+            rig.run_ms(10);
+        }
+        assert_eq!(rig.submissions.is_empty(), is_queued);
+    }
+}
+
+#[test]
 fn one_that_takes_no_more_keeps_them_too() {
     let mut rig = pass_over_an_order(|rig, turn| {
         tell_of_a_queue(rig, turn);

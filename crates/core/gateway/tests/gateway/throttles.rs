@@ -1,7 +1,7 @@
-//! Copies that look like a flood's, and must not be throttled.
+//! Which copies a gateway throttles by itself. Some look like a flood's, and must not be.
 
 use tidewater_types::client::Verdict;
-use tidewater_types::peer::{Decline, ToGateway};
+use tidewater_types::peer::{Decline, Throttle, ToGateway};
 use tidewater_types::*;
 
 use crate::rig::*;
@@ -79,4 +79,33 @@ fn a_lone_cancel_is_told_from_an_old_burst_that_it_lay_unread_behind() {
         let later_us = burst.1.unread_us - rig.submissions.pop().unwrap().1.unread_us;
         assert!(later_us.abs_diff(3_000_000) < 100_000, "it counts as {later_us} us after the burst");
     }
+}
+
+#[test]
+fn pulls_beyond_their_ration_do_not_reach_the_worker() {
+    let mut rig = Rig::new();
+    rig.run_ms(2_000);
+    let (account, market, bids) = (AccountId(0), MarketId(0), vec![(Price(9), Size(1))]);
+    let ladder = orders::Ladder { account, market, bids, asks: Vec::new(), cancels_only: false };
+    let quote = |rig: &mut Rig, id| {
+        let entry = Entry { action: Action::Quote(ladder.clone().into()), ..rig.cancel() };
+        rig.submit(id, &entry);
+    };
+    quote(&mut rig, 0);
+    // The mass quote is throttled, and then its pull.
+    for ration_per_s in [1, 80] {
+        let sent = rig.submission();
+        let terms = Throttle { rate_per_s: 1, retry_after_ms: 5, ration_per_s };
+        rig.decline(&sent, Decline::Throttled(Class::Make, terms));
+    }
+    for id in 1..=200 {
+        rig.run_ms(1);
+        quote(&mut rig, id);
+    }
+    assert!(rig.submissions.iter().all(|(_, copy)| copy.entry.action.is_pull()));
+    let pulled =
+        std::collections::BTreeSet::from_iter(rig.submissions.iter().map(|(_, it)| it.entry.key)).len();
+    let is_throttled = |(_, it): &&(u32, Verdict)| matches!(it, Verdict::Refused(Refusal::Throttled { .. }));
+    assert!((17..=22).contains(&pulled), "{pulled} pulls were passed on in 200 ms");
+    assert_eq!(rig.verdicts().iter().filter(is_throttled).count(), 201 - pulled);
 }

@@ -22,7 +22,7 @@ const PACE_US: Micros = 2_000;
 /// Each batch is a millisecond of the executors' work.
 const BATCH_BYTES: u32 = 20_000;
 const FULL: Pressure = Pressure {
-    executor_us: 25_000,
+    executor_us: TARGET_US as u32 + 2_000,
     workers_ms: 0,
     cost_per_ms: 500,
     bytes_per_10_us: 200,

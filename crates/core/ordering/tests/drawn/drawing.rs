@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `[a1.2]` | It is that anchor |
 //! | `[b2.3<a1,c1,o2]` | Its parent is of term `a1`, and it takes the cancels and orders of `g`'s worker that far |
+//! | `[a1.2,finalized]` | It and the anchors after it have rules 6 |
 //! | `a1.2` | A vote |
 //! | `b2` | A promise |
 //! | `?`, `!` | It suspects its leader, or no longer does |
@@ -159,7 +160,12 @@ impl Drawing {
             ..Anchor::clone(&self.anchors[&AnchorId { term: parent, index: id.index - 1 }])
         };
         anchor.constants.overlap = true;
-        parts.for_each(|batch| raise(&mut anchor.cut, batch));
+        for part in parts {
+            match part {
+                "finalized" => anchor.rules = tidewater_types::seal::Rules::V6,
+                batch => raise(&mut anchor.cut, batch),
+            }
+        }
         self.anchors.insert(id, Arc::new(anchor.clone()));
         anchor
     }

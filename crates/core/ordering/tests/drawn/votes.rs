@@ -70,7 +70,7 @@ fn not_on_a_receipt_from_a_worker_that_the_anchor_does_not_name() {
 
 /// Their four receipts are in the anchor's history, even if this replica cannot hear those who gave them.
 #[test]
-fn for_orders_at_once() {
+fn before_rules_6_for_orders_at_once() {
     check(
         "
         a  | [a1.2,o1]
@@ -83,6 +83,24 @@ fn for_orders_at_once() {
         ",
         "a1, votes a1.2",
     );
+}
+
+#[test]
+fn from_the_first_anchor_of_rules_6_only_for_orders_that_it_holds() {
+    for (held, outcome) in [("", "a1, votes a1.1"), ("holds-o1", "a1, votes a1.2")] {
+        let drawing = format!(
+            "
+            a  | [a1.2,finalized,o1]
+            b  |
+            c  |
+            d  |
+            e  |
+            f* | {held}
+            g  |
+            "
+        );
+        check(&drawing, outcome);
+    }
 }
 
 #[test]

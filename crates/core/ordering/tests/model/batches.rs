@@ -2,15 +2,21 @@
 
 use tidewater_types::Incarnation;
 use tidewater_types::dag::Standing;
+use tidewater_types::seal::Rules;
 
 use crate::protocol::{Anchor, Flaw, Venue};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
-    /// It is certified before it is proposed.
     Order,
-    /// Its proof overlaps the vote.
     Cancel,
+}
+
+impl Kind {
+    /// Whether its proof overlaps the vote. If not, it is certified before it is proposed.
+    pub fn overlaps(self, rules: Rules) -> bool {
+        self == Self::Cancel || rules >= Rules::V6
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -71,7 +77,8 @@ impl<const N: usize> Venue<N> {
     /// Whether this replica has grounds to vote for what `anchor` adds. The votes of a majority are grounds too,
     /// which is left to [`Self::fetch`].
     pub fn may_vouch(&self, at: usize, anchor: &Anchor<N>, flaw: Option<Flaw>) -> bool {
-        anchor.adds != Some(Kind::Cancel)
+        let earlier = self.replicas[at].chain.last().filter(|_| flaw == Some(Flaw::VotesByEarlierRules));
+        anchor.adds.is_none_or(|kind| !kind.overlaps(earlier.unwrap_or(anchor).rules))
             || self.workers[at].holds
             || self.is_certified(&anchor.workers, flaw)
             || flaw == Some(Flaw::VotesWithoutTheBatch)

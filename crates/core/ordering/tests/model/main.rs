@@ -20,7 +20,8 @@
 //! | A struck incarnation is never named again, and its replica still counts as running | A fork |
 //! | A witness is only ever the fourth, and an heir that restarts is none | A fork |
 //! | Two that are caught up suffice only with the other two of four, and one never does | A fork |
-//! | A vote for a cancel needs the batch or its certificate | A batch that can be lost |
+//! | A vote for a cancel, or from rules 6 for an order, needs the batch or its certificate | A batch that can be lost |
+//! | Orders are proposed early only in an anchor of rules 6, and a voter goes by that anchor's rules | A batch that can be lost |
 //! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
 //! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |
 //! | A vote for a batch that is gone for good is taken back | A venue that cannot heal |
@@ -197,6 +198,8 @@ const STALL: &str = "progress";
 fn harm(flaw: Flaw) -> &'static str {
     match flaw {
         Flaw::VotesWithoutTheBatch
+        | Flaw::ProposesOrdersEarlyUnderOldRules
+        | Flaw::VotesByEarlierRules
         | Flaw::CertifiesWithFewer
         | Flaw::CountsReplacedWorkers
         | Flaw::OwesNoBatches => LOSS,
@@ -432,6 +435,22 @@ fn a_worker_loses_an_order_during_a_takeover() {
     search.breaks_with(Flaw::CertifiesWithFewer);
     search.breaks_with(Flaw::CountsReplacedWorkers);
     search.breaks_with(Flaw::OwesNoBatches);
+}
+
+#[test]
+fn a_worker_loses_an_order_while_the_venue_begins_to_propose_them_early() {
+    let search = Search::<3> {
+        finalizes: true,
+        candidates: &[&[1, 2]],
+        batch: Some(Kind::Order),
+        restarts: &[(1, WIPED)],
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::ProposesOrdersEarlyUnderOldRules);
+    search.breaks_with(Flaw::VotesByEarlierRules);
+    search.breaks_with(Flaw::VotesWithoutTheBatch);
+    search.breaks_with(Flaw::KeepsStrandedVotes);
 }
 
 #[test]

@@ -71,8 +71,12 @@ pub enum Flaw {
     TwoNeedNotAll,
     /// One that is caught up goes on with the rest of the few.
     OneSuffices,
-    /// A replica votes for a cancel that it lacks, and has seen no certificate of.
+    /// A replica votes for a batch that it lacks, and has seen no certificate of.
     VotesWithoutTheBatch,
+    /// A leader does not wait for `finalize` before it proposes orders early. Voters of rules 5 take those to be certified.
+    ProposesOrdersEarlyUnderOldRules,
+    /// A replica judges an order by the rules that it has voted under so far, and not by those of the order's anchor.
+    VotesByEarlierRules,
     /// One receipt fewer makes a certificate.
     CertifiesWithFewer,
     /// Receipts count from workers that have been replaced.
@@ -105,8 +109,7 @@ pub struct Anchor<const N: usize> {
     pub members: [Incarnation; N],
     pub struck: Replicas,
     pub is_few: bool,
-    /// It is of rules 5.
-    has_witnesses: bool,
+    pub rules: Rules,
     heirs: Replicas,
     start: Start,
     pub workers: [Incarnation; N],
@@ -121,7 +124,7 @@ impl<const N: usize> Anchor<N> {
             members,
             struck: Replicas::NONE,
             is_few: false,
-            has_witnesses: false,
+            rules: Rules::V4,
             heirs: Replicas::NONE,
             start: Start::Cold,
             workers: members,
@@ -130,8 +133,8 @@ impl<const N: usize> Anchor<N> {
     }
 
     fn roll(&self) -> Roll<'_> {
-        let Self { struck, is_few, start, has_witnesses, heirs, .. } = *self;
-        Roll { members: &self.members, struck, is_few, start, has_witnesses, heirs }
+        let Self { struck, is_few, start, rules, heirs, .. } = *self;
+        Roll { members: &self.members, struck, is_few, start, has_witnesses: rules >= Rules::V5, heirs }
     }
 
     /// The ballots as they are counted.
@@ -168,7 +171,7 @@ pub struct Proposal {
     pub listens: bool,
     pub strikes: Replicas,
     pub adds: Option<Kind>,
-    /// The anchor is of rules 5, whatever its parent is of. A real one is announced first, which only makes fewer histories.
+    /// The anchor has the rules after those that the venue began with. A real one is announced first, which only makes fewer histories.
     pub finalizes: bool,
     /// It names no struck replica.
     pub holds_back: bool,
@@ -238,17 +241,11 @@ fn make_up<const N: usize>(
 }
 
 impl<const N: usize> Replica<N> {
-    fn first(has_witnesses: bool) -> Self {
+    fn first(rules: Rules) -> Self {
         let term = Term { number: 1, leader: ReplicaId(0), incarnation: Incarnation(1) };
         let members = [Incarnation(1); N];
-        let chain = vec![Anchor {
-            term,
-            members,
-            has_witnesses,
-            start: Start::Warm,
-            workers: members,
-            ..Anchor::genesis()
-        }];
+        let chain =
+            vec![Anchor { term, members, rules, start: Start::Warm, workers: members, ..Anchor::genesis() }];
         let mut first = Self {
             incarnation: Incarnation(1),
             standing: Standing::Active,
@@ -285,7 +282,7 @@ impl<const N: usize> Replica<N> {
 impl<const N: usize> Venue<N> {
     /// All replicas are caught up, and replica 0 leads.
     pub fn new(rules: Rules) -> Self {
-        let first = Replica::first(rules >= Rules::V5);
+        let first = Replica::first(rules);
         let office = Office { chain: first.chain.clone(), start: Start::Warm, electors: [None; N] };
         let terms = vec![(first.term, Some(office))];
         Self {
@@ -460,10 +457,13 @@ impl<const N: usize> Venue<N> {
         let Some(place) = self.own_term(at, flaw) else { return };
         let (term, Some(mut office)) = self.terms[place].clone() else { return };
         let mut anchor = Anchor { term, adds, ..newest(&office.chain) };
-        anchor.has_witnesses |= finalizes && office.start == Start::Warm;
+        if finalizes && office.start == Start::Warm {
+            anchor.rules = Rules(self.committed[0].rules.0 + 1);
+        }
         let is_ready = office.start == Start::Warm && !orders_the_batch(&office.chain);
-        if adds
-            .is_some_and(|kind| !is_ready || kind == Kind::Order && !self.is_certified(&anchor.workers, flaw))
+        let is_early =
+            |kind: Kind| kind.overlaps(anchor.rules) || flaw == Some(Flaw::ProposesOrdersEarlyUnderOldRules);
+        if adds.is_some_and(|kind| !is_ready || !is_early(kind) && !self.is_certified(&anchor.workers, flaw))
         {
             return;
         }

@@ -36,7 +36,7 @@ struct Walk<const N: usize> {
     restarted: Vec<usize>,
     side: Vec<usize>,
     strikes: Strikes,
-    /// Leaders are told to change to rules 5.
+    /// Leaders are told to change to the next rules.
     finalizes: bool,
 }
 

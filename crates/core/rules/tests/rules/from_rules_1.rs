@@ -113,12 +113,12 @@ fn the_import_keeps_all_and_is_the_same_from_any_snapshot() {
         if old.header.height.0 % 9 != 2 || old.header.time == u64::MAX {
             return;
         }
-        let (mut engine, mut twin) = (Engine::import(old), Engine::import(restored));
+        let (mut engine, mut transcode) = (Engine::import(old), Engine::import(restored));
         assert_has_all(&mut engine, old);
 
         let outage_ms = [3_000, 60_000, 7_200_000][old.header.height.0 as usize / 9 % 3];
         let block = reopen(&mut engine, outage_ms);
-        assert_eq!(block, reopen(&mut twin, outage_ms), "{}", path.display());
+        assert_eq!(block, reopen(&mut transcode, outage_ms), "{}", path.display());
         assert_eq!((block.header.parent, money(&engine)), (old.header.digest(), old.totals.deposits));
         let openings = block.records().filter_map(|record| match record.unwrap() {
             Record::Balance(it) if it.cause == Cause::Opening => Some((it.account, it.amount.0)),
@@ -128,7 +128,7 @@ fn the_import_keeps_all_and_is_the_same_from_any_snapshot() {
         assert!(engine.status().reopening_until.is_some(), "makers have had no time to cancel");
 
         let mut snapshot = Vec::new();
-        twin.snapshot().write_to(&mut snapshot).unwrap();
+        transcode.snapshot().write_to(&mut snapshot).unwrap();
         assert_eq!(reopen(&mut Engine::restore(&mut &snapshot[..]).unwrap(), 1), reopen(&mut engine, 1));
         assert_owners_can_cancel(&mut engine, old);
         for (kind, is_there) in [

@@ -19,7 +19,7 @@ use crate::recordings::{Event, Run, runs};
 /// Of each kind of row, so many are asked about.
 const ASKED: usize = 24;
 
-fn twin<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
+fn transcode<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
     T::try_from_slice(&codec::encode(value)).unwrap()
 }
 
@@ -42,7 +42,7 @@ fn entries(events: &[Event]) -> Vec<Routed> {
 
 fn assert_same_answers(old: &v3::Engine, engine: &Engine, export: &Export) {
     let ask = |asker: SenderId, query: Query| {
-        let before: Option<Answer> = twin(&old.query(twin(&asker), &twin(&query)));
+        let before: Option<Answer> = transcode(&old.query(transcode(&asker), &transcode(&query)));
         (engine.query(asker, &query), before)
     };
     let same = |asker, query: Query| {
@@ -120,19 +120,26 @@ fn take_over(old: &mut v3::Engine, past: &[Event], coming: &[Event]) {
     assert_same_answers(old, &engine, &export);
     let names =
         Vec::from_iter(entries(past).iter().rev().take(2_000).map(|it| (it.entry.sender, it.entry.key)));
-    let fate_before = |&(sender, key): &(SenderId, Key)| twin::<Fate>(&old.fate(twin(&sender), twin(&key)));
+    let fate_before =
+        |&(sender, key): &(SenderId, Key)| transcode::<Fate>(&old.fate(transcode(&sender), transcode(&key)));
     let fates: Vec<Fate> = names.iter().map(fate_before).collect();
     assert!(names.iter().map(|&(sender, key)| engine.fate(sender, key)).eq(fates.iter().copied()));
 
     // Another replica ran from another snapshot.
     let mut other = Engine::import(&restored_old(old).export());
     let block = go_on(&mut engine, coming);
-    assert_eq!((block.header.parent, &block), (twin(&old.header().digest()), &go_on(&mut other, coming)));
+    assert_eq!(
+        (block.header.parent, &block),
+        (transcode(&old.header().digest()), &go_on(&mut other, coming))
+    );
     let mut other = restored(&mut other);
 
     // Each take that waited gets its turn.
-    let mut waiting: BTreeSet<_> =
-        export.waiting.iter().map(|it| twin::<(SenderId, Key)>(&(it.entry.sender, it.entry.key))).collect();
+    let mut waiting: BTreeSet<_> = export
+        .waiting
+        .iter()
+        .map(|it| transcode::<(SenderId, Key)>(&(it.entry.sender, it.entry.key)))
+        .collect();
     let mut block = block;
     for _ in 0..2_000 {
         for record in block.records() {

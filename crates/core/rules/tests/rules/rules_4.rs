@@ -26,7 +26,7 @@ enum Event {
     HalveBudgets(u32) = 8,
 }
 
-fn twin<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
+fn transcode<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
     T::try_from_slice(&codec::encode(value)).unwrap()
 }
 
@@ -101,8 +101,12 @@ fn hand_over(name: &str, run: &[Event], switch: usize) -> usize {
             Event::Seal(terms, _) => {
                 blocks += usize::from(engine.live().is_some());
                 let height = reference.header().height;
-                let header = engine.seal(twin(&height), twin(terms), &mut |_, _| {}).header;
-                assert_eq!(Some(twin(&header.digest())), made, "{name}, from event {switch}, block {height}");
+                let header = engine.seal(transcode(&height), transcode(terms), &mut |_, _| {}).header;
+                assert_eq!(
+                    Some(transcode(&header.digest())),
+                    made,
+                    "{name}, from event {switch}, block {height}"
+                );
                 let retired = reference.take_retired().into_iter().map(|it| (it.created(), it.len()));
                 assert!(
                     retired.eq(engine.take_retired().iter().map(|it| (it.created(), it.len()))),
@@ -133,14 +137,14 @@ fn genesis() -> live::venue::Genesis {
 
 #[test]
 fn block_1_has_the_same_parent_under_rules_4_and_later() {
-    let old = Engine::under(Rules::V4, &twin(&(genesis().operator, genesis().oracle))).header().digest();
+    let old = Engine::under(Rules::V4, &transcode(&(genesis().operator, genesis().oracle))).header().digest();
     for rules in (4..=live::seal::Rules::NEWEST.0).map(live::seal::Rules) {
         let (mut engine, mut bytes) = (AnyEngine::new(&genesis()), Vec::new());
         engine.follow(rules, true).unwrap();
         assert_eq!(engine.live().is_some(), rules.0 > 4);
         engine.advance(1_800_000_000_000);
         let block = engine.seal(live::Height(1), Default::default(), &mut |_, _| {});
-        assert_eq!(block.header.parent, twin(&old));
+        assert_eq!(block.header.parent, transcode(&old));
         engine.snapshot().unwrap().write_to(&mut bytes).unwrap();
         let restored = AnyEngine::restore(&genesis(), &bytes[..]).unwrap();
         assert_eq!((restored.rules(), restored.live().is_some()), (rules, rules.0 > 4));

@@ -11,14 +11,19 @@ use tidewater_types::Micros;
 /// The least rate that the window allows, about 300,000 packed cancels a second. So a burst need not wait for it to grow, and
 /// a delay that is no queue, as on a busy host, cannot shut it.
 const TRUSTED_BYTES_PER_MS: u64 = 8_000;
+/// Syncs are slow once a batch has been waiting for one for this part of the last round. A busy host delays one now and then.
+const SLOW_PART: f64 = 0.4;
+/// The most of a gap between two looks that counts. The rest is a stall of this process.
+const LONGEST_LOOK_US: Micros = 10_000;
 /// The same once disks are seen to be the queue. Light batches wait for the same syncs.
-const SLOW_DISKS_BYTES_PER_MS: u64 = 250;
+const SLOW_DISKS_BYTES_PER_MS: u64 = 1_000;
 /// A round is then at most this much longer than the quickest certificate.
 const SLOW_DISKS_QUEUE_US: Micros = 15_000;
 /// The quickest is taken to get a microsecond slower in so many.
 const FORGOTTEN_EVERY: Micros = 200;
 /// Syncs may be quick only because the window has been small. So while they are, both of those double in each such time.
 const QUICK_SYNCS_US: Micros = 100_000;
+const MOST_DOUBLINGS: u64 = 5;
 /// After so long with no heavy batch, no delay is of their making.
 const IDLE_US: Micros = 1_000_000;
 
@@ -51,6 +56,8 @@ pub struct Window {
     quickest_us: Micros,
     /// The batches that this worker's own disk has yet to sync, and when each left.
     unsynced: VecDeque<(u64, Micros)>,
+    /// The part of the time for which the oldest of those has lately been overdue, and when that was last looked at.
+    overdue_part: (f64, Micros),
     slow_disks: Option<SlowDisks>,
 }
 
@@ -65,14 +72,19 @@ impl Window {
             round_bytes: 0,
             quickest_us: timers.certificate_us,
             unsynced: VecDeque::new(),
+            overdue_part: (0.0, 0),
             slow_disks: None,
         }
     }
 
     pub fn has_room(&self) -> bool {
-        let least_per_ms =
+        self.left_bytes - self.certified_bytes < self.round_bytes.max(self.least_bytes())
+    }
+
+    fn least_bytes(&self) -> u64 {
+        let per_ms =
             self.slow_disks.map_or(TRUSTED_BYTES_PER_MS, |it| SLOW_DISKS_BYTES_PER_MS << it.doublings);
-        self.left_bytes - self.certified_bytes < self.round_bytes.max(least_per_ms * self.round_us / 1_000)
+        per_ms.min(TRUSTED_BYTES_PER_MS) * self.round_us / 1_000
     }
 
     /// When the last certificate came.
@@ -92,15 +104,25 @@ impl Window {
         self.unsynced.push_back((seq, now_us));
     }
 
+    fn are_syncs_slow(&mut self, now_us: Micros) -> bool {
+        let is_overdue =
+            self.unsynced.front().is_some_and(|&(_, left_us)| now_us > left_us + self.round_us / 4);
+        let (part, looked_us) = self.overdue_part;
+        let span_us = (now_us - looked_us).min(if is_overdue { LONGEST_LOOK_US } else { Micros::MAX });
+        let kept = (-(span_us as f64) / self.round_us as f64).exp();
+        self.overdue_part = (kept * part + (1.0 - kept) * f64::from(is_overdue), now_us);
+        is_overdue && self.overdue_part.0 > SLOW_PART
+    }
+
     /// The lane is certified up to one batch, and on this worker's disk up to another.
     pub fn follow(&mut self, now_us: Micros, certified: u64, synced: u64, timers: &Timers) {
         let is_overdue = self.uncertified.front().is_some_and(|it| now_us > it.left_us + self.round_us);
-        let is_slow = self.unsynced.front().is_some_and(|&(_, left_us)| now_us > left_us + self.round_us / 4);
+        let is_slow = self.are_syncs_slow(now_us);
         let seen_us = self.slow_disks.map(|it| it.seen_us);
         let seen_us = if is_slow && (is_overdue || seen_us.is_some()) { Some(now_us) } else { seen_us };
         self.slow_disks = seen_us
             .map(|seen_us| SlowDisks { seen_us, doublings: (now_us - seen_us) / QUICK_SYNCS_US })
-            .filter(|it| it.doublings < (TRUSTED_BYTES_PER_MS / SLOW_DISKS_BYTES_PER_MS).ilog2().into());
+            .filter(|it| it.doublings < MOST_DOUBLINGS);
         while self.unsynced.pop_front_if(|(seq, _)| *seq <= synced).is_some() {}
         while let Some(batch) = self.uncertified.pop_front_if(|it| it.seq <= certified) {
             let took_us = (now_us - batch.left_us).max(1);

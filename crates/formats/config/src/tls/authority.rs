@@ -1,7 +1,7 @@
 //! The venue's certificate authority.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rcgen::{
@@ -11,14 +11,13 @@ use rcgen::{
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::sign::CertifiedKey;
 use tidewater_types::NodeId;
 
-use super::{GATEWAY_NAME, carries, certificates, credentials, generation_name, provider, verifier};
+use super::{GATEWAY_NAME, carries, certificates, credentials, generation_name, verifier};
 use crate::{ClusterFile, Error, Folder, durable};
 
-/// The steps that replace the authority of a running venue. Nodes that are one step apart still link, so each
-/// step is followed by a rolling restart.
+/// The steps that replace the authority of a running venue. Nodes that are one step apart still link, so every
+/// node must have one step before any takes the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rotation {
     /// A new authority is trusted beside the old one.
@@ -53,37 +52,44 @@ impl Authority {
         Ok(Self { issuer, verifier: verifier(&certificate_path, vec![own.der().clone()])? })
     }
 
-    /// Takes one step in replacing the authority of `folder`. A step that is repeated changes nothing.
-    pub fn rotate(folder: &Folder, step: Rotation) -> Result<(), Error> {
-        let (ca, key, next_key) =
-            (folder.ca_certificate(), folder.ca_key(), folder.secrets().join("ca.next.key"));
-        let (trusted, (_, own)) = (certificates(&ca)?, self_signed(&key)?);
-        let next = || self_signed(&next_key).map(|(_, next)| next);
+    /// Whether `step` has yet to be taken in `folder`. It fails if another must come first.
+    pub fn is_due(folder: &Folder, step: Rotation) -> Result<bool, Error> {
+        let (ca, next_key) = (folder.ca_certificate(), next_key(folder));
+        let trusted = certificates(&ca)?;
         let is_added = next_key.exists() && {
-            let next = next()?;
-            trusted.iter().any(|listed| have_one_key(listed, next.der()))
+            let next = own_certificate(&next_key)?;
+            trusted.iter().any(|listed| have_one_key(listed, &next))
         };
         let is_switched = !next_key.exists() && trusted.len() > 1;
         let out_of_turn = |first| Err(Error::at(&ca)(format!("run `--authority {first}` first")));
         match step {
-            Rotation::Add if is_added => Ok(()),
             Rotation::Add if is_switched => out_of_turn("drop"),
+            Rotation::Add => Ok(!is_added),
+            Rotation::Switch if is_added || is_switched => Ok(is_added),
+            Rotation::Switch => out_of_turn("add"),
+            Rotation::Drop if is_added => out_of_turn("switch"),
+            Rotation::Drop => Ok(is_switched),
+        }
+    }
+
+    /// Takes one step in replacing the authority of `folder`. A step that is repeated changes nothing.
+    pub fn rotate(folder: &Folder, step: Rotation) -> Result<(), Error> {
+        let (ca, key, next_key) = (folder.ca_certificate(), folder.ca_key(), next_key(folder));
+        let (_, own) = self_signed(&key)?;
+        match step {
+            _ if !Self::is_due(folder, step)? => Ok(()),
             Rotation::Add => {
                 if !next_key.exists() {
                     create_key(&next_key)?;
                 }
-                durable::replace(&ca, &(own.pem() + &next()?.pem()))
+                durable::replace(&ca, &(own.pem() + &self_signed(&next_key)?.1.pem()))
             }
-            Rotation::Switch if is_added => {
+            Rotation::Switch => {
                 let rename =
                     fs::rename(&next_key, &key).and_then(|()| File::open(folder.secrets())?.sync_all());
                 rename.map_err(Error::at(&key))
             }
-            Rotation::Switch if is_switched => Ok(()),
-            Rotation::Switch => out_of_turn("add"),
-            Rotation::Drop if is_added => out_of_turn("switch"),
-            Rotation::Drop if is_switched => durable::replace(&ca, &own.pem()),
-            Rotation::Drop => Ok(()),
+            Rotation::Drop => durable::replace(&ca, &own.pem()),
         }
     }
 
@@ -97,10 +103,9 @@ impl Authority {
 
     /// Whether `folder` holds a certificate of this authority for `node`, with its key and all of `names`.
     fn has_issued(&self, folder: &Folder, node: NodeId, names: &[String]) -> bool {
-        credentials(folder, node).is_ok_and(|(chain, key)| {
+        credentials(folder, node).is_ok_and(|(chain, _)| {
             self.verifier.verify_client_cert(&chain[0], &[], UnixTime::now()).is_ok()
                 && names.iter().all(|name| carries(&chain[0], name))
-                && CertifiedKey::from_der(chain, key, &provider()).is_ok()
         })
     }
 
@@ -151,6 +156,10 @@ impl Authority {
         durable::create_secret(&key_path, &key.serialize_pem())?;
         durable::replace(&certificate_path, &certificate.pem()).map(|()| true)
     }
+}
+
+fn next_key(folder: &Folder) -> PathBuf {
+    folder.secrets().join("ca.next.key")
 }
 
 fn create_key(path: &Path) -> Result<(), Error> {

@@ -5,7 +5,7 @@ use std::fs;
 use rcgen::{KeyPair, SigningKey};
 use rustls::pki_types::CertificateDer;
 
-use super::{certificates, provider};
+use super::provider;
 use crate::{Error, Folder};
 
 /// No certificate begins so.
@@ -21,18 +21,9 @@ pub fn sign_decree(folder: &Folder, text: &str) -> Result<String, Error> {
     key.sign(&signed_bytes(text)).map(hex::encode).map_err(Error::at(path))
 }
 
-/// The authorities that a node trusts.
-pub struct DecreeVerifier(Vec<CertificateDer<'static>>);
-
-impl DecreeVerifier {
-    pub fn load(folder: &Folder) -> Result<Self, Error> {
-        certificates(&folder.ca_certificate()).map(Self)
-    }
-
-    pub fn accepts(&self, text: &str, signature: &str) -> bool {
-        let (Ok(signature), bytes) = (hex::decode(signature), signed_bytes(text)) else { return false };
-        let algorithms = provider().signature_verification_algorithms.all;
-        let mut authorities = self.0.iter().filter_map(|it| webpki::EndEntityCert::try_from(it).ok());
-        authorities.any(|it| algorithms.iter().any(|&by| it.verify_signature(by, &bytes, &signature).is_ok()))
-    }
+pub(super) fn is_signed(authorities: &[CertificateDer<'_>], text: &str, signature: &str) -> bool {
+    let (Ok(signature), bytes) = (hex::decode(signature), signed_bytes(text)) else { return false };
+    let algorithms = provider().signature_verification_algorithms.all;
+    let mut authorities = authorities.iter().filter_map(|it| webpki::EndEntityCert::try_from(it).ok());
+    authorities.any(|it| algorithms.iter().any(|&by| it.verify_signature(by, &bytes, &signature).is_ok()))
 }

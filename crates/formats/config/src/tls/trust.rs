@@ -1,7 +1,9 @@
 //! How far a folder has come in replacing the venue's authority, as numbers that fit a metric.
 
+use std::path::Path;
+
 use rustls::pki_types::{CertificateDer, UnixTime};
-use tidewater_types::{Digest, NodeId};
+use tidewater_types::Digest;
 
 use super::authority::{own_certificate, public_key};
 use super::{Clock, certificates, verifier};
@@ -16,18 +18,18 @@ pub struct Trust {
 }
 
 impl Trust {
-    /// What `node` would start with.
-    pub fn of_node(folder: &Folder, node: NodeId) -> Result<Self, Error> {
-        let ca = folder.ca_certificate();
-        let (trusted, own) = (certificates(&ca)?, certificates(&folder.certificate(node))?);
+    /// That of a node whose file `ca` has these authorities.
+    pub(super) fn of(ca: &Path, trusted: &[CertificateDer<'_>], own: &CertificateDer<'_>) -> Self {
         let has_issued = |authority: &&CertificateDer<'_>| {
-            let (alone, now) = (verifier(&ca, vec![(*authority).clone()]), Clock::reading(UnixTime::now()));
-            alone.is_ok_and(|it| it.verify_client_cert(&own[0], &[], now).is_ok())
+            let (alone, now) = (verifier(ca, vec![(*authority).clone()]), Clock::reading(UnixTime::now()));
+            alone.is_ok_and(|it| it.verify_client_cert(own, &[], now).is_ok())
         };
-        Ok(Self {
-            authorities: digest(&trusted),
-            issuer: trusted.iter().find(has_issued).map(|it| digest([it])),
-        })
+        Self { authorities: digest(trusted), issuer: trusted.iter().find(has_issued).map(|it| digest([it])) }
+    }
+
+    /// Whether the issuer is the only authority, as it is unless one is being replaced.
+    pub fn has_one_authority(self) -> bool {
+        self.issuer == Some(self.authorities)
     }
 
     /// What every node should have. Only a folder with the authority's key knows the issuer.

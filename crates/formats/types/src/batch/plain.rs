@@ -1,11 +1,10 @@
 //! The entries that nearly all traffic is made of, read without decoding them.
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::Routed;
 use crate::action::{Fingerprint, SelfTrade};
 use crate::attempt::Attempt;
 use crate::block::OrderRef;
+use crate::short_hash::short_hash;
 use crate::stamp::Stamp;
 use crate::{
     AccountId, Action, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size, TimeInForce,
@@ -17,6 +16,9 @@ const ORDER_BYTES: usize = 18;
 const PLACE_BYTES: usize = 1 + ORDER_BYTES;
 const CANCEL_BYTES: usize = 1 + size_of::<Key>();
 const REPLACE_BYTES: usize = CANCEL_BYTES + ORDER_BYTES;
+
+/// A whole entry: a cancel that has an attempt and no signatory.
+pub type CancelBytes = [u8; HEAD_BYTES + Attempt::BYTES + CANCEL_BYTES];
 
 /// In the order of their tags.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,19 +38,72 @@ impl PlainKind {
     }
 }
 
-/// A sound entry of one of those kinds, with no signatory. It holds the entry's first bytes and its last, which overlap.
-/// So it is copied with no branch on its kind, and read with no check of its length.
+/// An entry's first bytes and its last, which overlap. So it is read with no check of its length.
+pub trait PlainBytes {
+    fn first(&self) -> &[u8; 32];
+    fn last(&self) -> &[u8; REPLACE_BYTES];
+}
+
+/// It is made with no branch on the entry's kind.
 #[derive(Clone, Copy)]
-pub struct Plain {
+pub struct Copied {
     first: [u8; 32],
     last: [u8; REPLACE_BYTES],
+}
+
+impl PlainBytes for Copied {
+    #[inline(always)]
+    fn first(&self) -> &[u8; 32] {
+        &self.first
+    }
+
+    #[inline(always)]
+    fn last(&self) -> &[u8; REPLACE_BYTES] {
+        &self.last
+    }
+}
+
+impl PlainBytes for &CancelBytes {
+    #[inline(always)]
+    fn first(&self) -> &[u8; 32] {
+        self.first_chunk().expect("a cancel is longer")
+    }
+
+    #[inline(always)]
+    fn last(&self) -> &[u8; REPLACE_BYTES] {
+        self.last_chunk().expect("a cancel is longer")
+    }
+}
+
+/// A sound entry of one of those kinds, with no signatory.
+#[derive(Clone, Copy)]
+pub struct Plain<B = Copied> {
+    bytes: B,
     pub kind: PlainKind,
 }
 
 impl Default for Plain {
     #[inline]
     fn default() -> Self {
-        Self { first: [0; _], last: [0; _], kind: PlainKind::default() }
+        Self { bytes: Copied { first: [0; _], last: [0; _] }, kind: PlainKind::default() }
+    }
+}
+
+impl<'a> Plain<&'a CancelBytes> {
+    /// Takes the first entry off `body`, if it is such a cancel.
+    #[inline(always)]
+    pub fn split_cancel(body: &mut &'a [u8]) -> Option<&'a CancelBytes> {
+        let (bytes, rest): (&CancelBytes, _) = body.split_first_chunk()?;
+        let is_cancel = bytes[HEAD_BYTES + Attempt::BYTES] == PlainKind::Cancel as u8;
+        (Attempt::begins_with(bytes[HEAD_BYTES]) && is_cancel).then_some(())?;
+        *body = rest;
+        Some(bytes)
+    }
+
+    /// It is read where it lies.
+    #[inline(always)]
+    pub fn of_cancel(bytes: &'a CancelBytes) -> Self {
+        Self { bytes, kind: PlainKind::Cancel }
     }
 }
 
@@ -77,8 +132,8 @@ impl Plain {
         if (flags | flags.wrapping_add(margins)) & 0x8080_8080 != 0 {
             return None;
         }
-        self.first = *bytes.first_chunk()?;
-        self.last = *bytes.last_chunk()?;
+        self.bytes.first = *bytes.first_chunk()?;
+        self.bytes.last = *bytes.last_chunk()?;
         (self.kind, *body) = (kind, rest);
         Some(())
     }
@@ -87,21 +142,23 @@ impl Plain {
     /// order nor a cancel becomes a take with empty terms.
     pub fn outline(Entry { sender, key, action }: &Entry) -> Self {
         let mut plain = Self::default();
-        plain.first[4..8].copy_from_slice(&sender.0.to_le_bytes());
-        plain.first[8..HEAD_BYTES].copy_from_slice(&key.0);
+        plain.bytes.first[4..8].copy_from_slice(&sender.0.to_le_bytes());
+        plain.bytes.first[8..HEAD_BYTES].copy_from_slice(&key.0);
         if let Some(order) = action.order() {
-            plain.last[CANCEL_BYTES..].copy_from_slice(&crate::quick::encode_order(order));
+            plain.bytes.last[CANCEL_BYTES..].copy_from_slice(&crate::quick::encode_order(order));
         }
         if let Action::Cancel { order } = action {
-            plain.last[1 + ORDER_BYTES..].copy_from_slice(&order.0);
+            plain.bytes.last[1 + ORDER_BYTES..].copy_from_slice(&order.0);
             plain.kind = PlainKind::Cancel;
         } else if let Some(old) = action.predecessor() {
-            plain.last[1..CANCEL_BYTES].copy_from_slice(&old.key().0);
+            plain.bytes.last[1..CANCEL_BYTES].copy_from_slice(&old.key().0);
             plain.kind = PlainKind::Replace;
         }
         plain
     }
+}
 
+impl<B: PlainBytes> Plain<B> {
     #[inline(always)]
     pub fn name(&self) -> OrderRef {
         OrderRef { sender: self.sender(), key: self.key() }
@@ -109,34 +166,34 @@ impl Plain {
 
     #[inline(always)]
     pub fn gateway(&self) -> GatewayId {
-        GatewayId(u16::from_le_bytes(field(&self.first, 0)))
+        GatewayId(u16::from_le_bytes(field(self.bytes.first(), 0)))
     }
 
     #[inline(always)]
     pub fn stamp(&self) -> Stamp {
-        Stamp(u16::from_le_bytes(field(&self.first, 2)))
+        Stamp(u16::from_le_bytes(field(self.bytes.first(), 2)))
     }
 
     #[inline(always)]
     pub fn sender(&self) -> SenderId {
-        SenderId(u32::from_le_bytes(field(&self.first, 4)))
+        SenderId(u32::from_le_bytes(field(self.bytes.first(), 4)))
     }
 
     #[inline(always)]
     pub fn key(&self) -> Key {
-        Key(field(&self.first, 8))
+        Key(field(self.bytes.first(), 8))
     }
 
     #[inline(always)]
     pub fn attempt(&self) -> Option<Attempt> {
-        let bytes: [u8; _] = field(&self.first, HEAD_BYTES);
+        let bytes: [u8; _] = field(self.bytes.first(), HEAD_BYTES);
         Attempt::begins_with(bytes[0]).then_some(Attempt::from_bytes(bytes))
     }
 
     /// The order that it cancels or replaces. That of a `Place` means nothing.
     #[inline(always)]
     pub fn named(&self) -> Key {
-        Key(field(&self.last, 1 + ORDER_BYTES * usize::from(self.kind == PlainKind::Cancel)))
+        Key(field(self.bytes.last(), 1 + ORDER_BYTES * usize::from(self.kind == PlainKind::Cancel)))
     }
 
     /// That of a `Cancel` means nothing.
@@ -186,19 +243,19 @@ impl Plain {
     /// Of its action. `kind` is as for [`decode`](Self::decode).
     #[inline(always)]
     pub fn fingerprint(&self, kind: PlainKind) -> Fingerprint {
-        Fingerprint(xxh3_64(self.action(kind)) as u32)
+        Fingerprint(short_hash(self.action(kind)) as u32)
     }
 
     /// Its action's encoding. `kind` is as for [`decode`](Self::decode).
     #[inline(always)]
     pub(crate) fn action(&self, kind: PlainKind) -> &[u8] {
-        &self.last[REPLACE_BYTES - kind.action_bytes()..]
+        &self.bytes.last()[REPLACE_BYTES - kind.action_bytes()..]
     }
 
     /// An order's terms end its entry.
     #[inline(always)]
     fn term<const N: usize>(&self, at: usize) -> [u8; N] {
-        field(&self.last, REPLACE_BYTES - ORDER_BYTES + at)
+        field(self.bytes.last(), REPLACE_BYTES - ORDER_BYTES + at)
     }
 }
 

@@ -50,7 +50,7 @@ pub enum ToWorker {
     /// From its executor, every [`SETTINGS_HOLD_US`]: those that it last sent hold as of the anchor of this time.
     SettingsHold(UnixMillis),
     /// From a gateway, while its watermarks may be late. That it speaks at all shows that it holds one on purpose.
-    Gait(Gait),
+    StallReport(StallReport),
     /// From its primary, with each `Progress` once an upgrade is final.
     Require(Rules),
     /// From its executor, under rules 5: takes have been cut, at this share for each unit of weight.
@@ -84,7 +84,7 @@ impl KeyGroup {
 
 /// What a gateway knows of why its watermarks come late.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Gait {
+pub struct StallReport {
     /// This worker, or the executor that it gets its blocks from, is in another region.
     pub is_far: bool,
     /// It has lately stood still for much of the time.

@@ -22,3 +22,10 @@ pub struct ClassUsage {
     /// What its messages have lately cost, as a percentage of their list price.
     pub cost_percent: u32,
 }
+
+impl ClassUsage {
+    /// A message beyond this may be throttled, and is then told when to retry.
+    pub fn left_per_s(&self) -> u32 {
+        self.share_per_s.saturating_sub(self.offered_per_s)
+    }
+}

@@ -52,15 +52,15 @@ fn one_lost_packet_is_remembered_for_five_seconds_unless_it_was_only_late() {
     let mut node = Node::default();
     node.run(1_000, [0; 3]);
     node.counts[0].lost_packets += 1;
-    assert_eq!([20, 4_800, 400].map(|span_ms| node.run(span_ms, [0; 3])), [[1; 3], [1; 3], [0; 3]]);
+    assert_eq!([80, 4_740, 400].map(|span_ms| node.run(span_ms, [0; 3])), [[1; 3], [1; 3], [0; 3]]);
 
     node.counts[0].lost_packets += 1;
-    assert_eq!(node.run(30, [0; 3]), [1; 3]);
+    assert_eq!(node.run(80, [0; 3]), [1; 3]);
     node.counts[0].lost_packets -= 1;
     assert_eq!(node.run(200, [0; 3]), [0; 3]);
 
     node.counts[0].overtaking_packets += 12;
-    assert_eq!([20, 4_800, 400].map(|span_ms| node.run(span_ms, [0; 3])), [[1; 3], [1; 3], [0; 3]]);
+    assert_eq!([80, 4_740, 400].map(|span_ms| node.run(span_ms, [0; 3])), [[1; 3], [1; 3], [0; 3]]);
 }
 
 #[test]
@@ -76,6 +76,18 @@ fn a_link_with_a_queue_gets_no_copies_and_losses_meanwhile_bring_none() {
     node.counts[0].queue_us = 0;
     node.queues[2].measure(node.now_us, 150_000, 0, 15_000);
     assert_eq!(node.run(1_000, [10, 10, 0]), [1, 1, 0]);
+}
+
+#[test]
+fn losses_just_before_a_queue_shows_bring_no_copies() {
+    let mut node = Node::default();
+    node.run(2_000, [0; 3]);
+    (node.counts[0].lost_packets, node.counts[1].overtaking_packets) = (5, 5);
+    assert_eq!(node.run(30, [0; 3]), [0; 3]);
+    node.counts[0].queue_us = 15_000;
+    node.run(30, [0; 3]);
+    node.counts[0].queue_us = 0;
+    assert_eq!(node.run(500, [0; 3]), [0; 3]);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Which order a cloid stands for.
 
+use axum::http::StatusCode;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
 use tidewater_types::query::past::{FullOrder, OrderStatus, Row, Span, Which};
-use tidewater_types::{Height, Key, Rejection};
+use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
 use super::{Shown, found, shown};
 use crate::accounts::Account;
@@ -13,6 +14,8 @@ use crate::pages::{back_from, newest_first, pages};
 
 /// A look-up by cloid mostly wants the newest order, and each further one may cost the reading of a block.
 const LABELLED_ROWS: u16 = 4;
+/// While the store is down, a look-up by cloid tries these last stretches of time, which the disks may hold.
+const RECENT_MS: [UnixMillis; 2] = [60_000, 5_000];
 /// How often a look-up by cloid begins again, because its order was modified meanwhile.
 const MOST_MODIFIES: usize = 8;
 
@@ -55,7 +58,25 @@ impl Account {
             // No block has a key from further in the future.
             accepted.is_some() || rows.iter().any(|row| reached + KEY_FUTURE_MS < key(row).created())
         };
-        found(pages(span, |span| self.orders(which, span), enough).await?)
+        let failure = match pages(span, |span| self.orders(which, span), enough).await {
+            Err(failure) if failure.status == StatusCode::SERVICE_UNAVAILABLE => failure,
+            page => return found(page?),
+        };
+        for recent_ms in RECENT_MS {
+            let span = Span { since: Some(self.link.channel.now().saturating_sub(recent_ms)), ..span };
+            // Only a search that has stopped by itself shows that older orders do not matter.
+            let mut is_enough = false;
+            let judge = |rows: &mut _| {
+                is_enough = enough(rows);
+                is_enough
+            };
+            match pages(span, |span| self.orders(which, span), judge).await {
+                Ok(page) if is_enough => return found(page),
+                Ok(_) => break,
+                Err(_) => {}
+            }
+        }
+        Err(failure)
     }
 
     /// Whether the newest order with this cloid, if there is one, has ended without handing it on. Between the end of an

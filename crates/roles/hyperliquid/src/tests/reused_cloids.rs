@@ -32,6 +32,26 @@ async fn a_rejected_order_hides_only_those_that_were_signed_before_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn while_older_history_cannot_be_read_a_cloid_shows_a_recent_order_and_is_never_called_unknown() {
+    let name = OrderRef { sender: LINK, key: Key::new(START - 1_000, 0) };
+    for (recent, shown) in
+        [(Some(OrderStatus::Filled), Ok("filled")), (Some(STOPPED), Err(503)), (None, Err(503))]
+    {
+        let account = account(answering(Arc::new(START.into()), move |query| match query {
+            Query::Past(PastQuery::OrderStates { span, .. }) if span.since > Some(START - 20_000) => {
+                Answer::Past(PastAnswer::OrderStates(page(recent.map(|it| state(name, it, None)), false)))
+            }
+            Query::Past(_) => Answer::Error(QueryError::Unavailable),
+            query => without_past(None, false, query),
+        }))
+        .await;
+        let answer = account.order_status(OrderName::Cloid(cloid(1))).await;
+        let status = answer.as_ref().map(|it| it["order"]["status"].as_str().unwrap());
+        assert_eq!(status.map_err(|failure| failure.status.as_u16()), shown);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cloid_is_shown_only_by_a_block_from_after_the_question() {
     let name = OrderRef { sender: LINK, key: Key::new(START - 9_000, 0) };
     for was_open in [false, true] {

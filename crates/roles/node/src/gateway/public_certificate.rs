@@ -13,7 +13,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use tidewater_config::{Folder, tls};
+use tidewater_config::Folder;
+use tidewater_config::tls::{self, NodeTls};
 use tidewater_net::{Reading, Watch};
 use tidewater_types::client::CertificateHash;
 use tidewater_types::machine::Status;
@@ -24,16 +25,19 @@ pub(super) struct PublicCertificate {
     /// Of the chain and of its key.
     paths: [PathBuf; 2],
     provider: Arc<CryptoProvider>,
-    own: Arc<dyn ResolvesServerCert>,
-    /// Of the venue's own certificate, and then of the host's names, which a browser signs in its place.
-    own_hashes: Vec<CertificateHash>,
+    /// Of the host's names, which a browser signs in place of a certificate.
+    name_hashes: Vec<CertificateHash>,
     state: Mutex<State>,
     /// Lets the gateway's thread look for a renewal without taking the lock.
     is_renewed: AtomicBool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct State {
+    /// With the venue's own certificate.
+    own: Arc<NodeTls>,
+    /// Of the one before that, for the same reason as `previous`.
+    previous_own: Option<CertificateHash>,
     current: Option<Arc<CertifiedKey>>,
     /// A client may log in on a connection that it opened before the renewal.
     previous: Option<Arc<CertifiedKey>>,
@@ -49,17 +53,18 @@ impl PublicCertificate {
         tls: &ServerConfig,
         folder: &Folder,
         id: GatewayId,
-        own_hashes: Vec<CertificateHash>,
+        own: Arc<NodeTls>,
+        name_hashes: Vec<CertificateHash>,
     ) -> io::Result<(Arc<Self>, Arc<ServerConfig>, Watch)> {
         let paths =
             ["public.pem", "public.key"].map(|it| folder.certificate(NodeId::Gateway(id)).with_extension(it));
-        let (provider, own) = (tls.crypto_provider().clone(), tls.cert_resolver.clone());
+        let state =
+            State { own, previous_own: None, current: None, previous: None, expiry_s: None, failure: None };
         let public = Arc::new(Self {
             paths,
-            provider,
-            own,
-            own_hashes,
-            state: Mutex::default(),
+            provider: tls.crypto_provider().clone(),
+            name_hashes,
+            state: Mutex::new(state),
             is_renewed: true.into(),
         });
         public.renew(&Watch::read(&public.paths));
@@ -74,7 +79,21 @@ impl PublicCertificate {
     pub(super) fn hashes(&self) -> Vec<CertificateHash> {
         let state = self.state();
         let public = state.current.iter().chain(&state.previous);
-        public.map(|it| CertificateHash::of(&it.cert[0])).chain(self.own_hashes.iter().copied()).collect()
+        let own = [state.own.certificate_hash()].into_iter().chain(state.previous_own);
+        public
+            .map(|it| CertificateHash::of(&it.cert[0]))
+            .chain(own)
+            .chain(self.name_hashes.iter().copied())
+            .collect()
+    }
+
+    pub(super) fn set_own(&self, own: Arc<NodeTls>) {
+        let mut state = self.state();
+        let before = std::mem::replace(&mut state.own, own).certificate_hash();
+        if before != state.own.certificate_hash() {
+            state.previous_own = Some(before);
+            self.is_renewed.store(true, Ordering::Release);
+        }
     }
 
     /// [`Self::hashes`], if they have changed since the last call.
@@ -149,7 +168,10 @@ impl ResolvesServerCert for PublicCertificate {
             let both = name.zip(ParsedCertificate::try_from(&public.cert[0]).ok());
             both.is_some_and(|(name, parsed)| rustls::client::verify_server_name(&parsed, &name).is_ok())
         };
-        let public = self.state().current.clone().filter(is_asked_for);
-        public.or_else(|| self.own.resolve(hello))
+        let (public, own) = {
+            let state = self.state();
+            (state.current.clone(), state.own.clone())
+        };
+        public.filter(is_asked_for).or_else(|| own.server.cert_resolver.resolve(hello))
     }
 }

@@ -1,14 +1,14 @@
 //! What each metric means. Names lack the prefix `tidewater_`, and a counter's `_total`.
 
 const HELP: &str = "
-admission_admitted           Copies that this worker passed, by list price, less those that the engine then throttled
+admission_admitted           Copies from this gateway that ran, by list price
 admission_admitted_per_s     Cost admitted a second, over the whole venue
 admission_capacity_per_s     The cost a second that the venue now admits at most
 admission_ceiling_per_s      The most that the operator allows it to
 admission_level_per_s        A holder's share of a class, at weight 1
 admission_limited            1 while a class is overloaded, and holders are held to their shares
 admission_offered_per_s      Cost offered a second, over the whole venue
-admission_throttled          Copies for this worker that it, their gateway or the engine throttled, by list price
+admission_throttled          Copies that this gateway, a worker or the engine throttled, by list price
 admission_unlisted_holders   Holders throttled in the last second beyond those that /status lists
 anchor                       The index of the newest anchor executed
 archive_backlog_bytes        Blocks held in memory by the archive's writer
@@ -35,8 +35,12 @@ archive_store_up             1 unless the last call to the object store failed
 archive_store_wait_seconds   For how long the copying that is under way has waited for the object store
 archive_stored_block         The number of the last block of the object store's spans
 archive_whole_from_block     The number of the block from which the archive has every one
-authorities_digest           A digest of the certificate authorities that this process trusts
-issuer_digest                A digest of the authority that issued this process's certificate
+authorities_digest           A digest of the certificate authorities that this node trusts
+issuer_digest                A digest of the authority that issued this node's certificate
+links_to_review              Links whose certificates have yet to be checked against new authorities
+cluster_file_digest          A digest of the cluster file that this node goes by
+members_revision             The newest generation of any node in its cluster file
+needs_restart                1 if its cluster file has changed a setting that it reads only when it starts
 public_certificate_expiry_seconds  The Unix time at which the gateway's public certificate expires
 public_certificate_failing   1 while the gateway cannot use the files of its public certificate
 authority_violations         Messages that a gateway had no right to send
@@ -54,6 +58,7 @@ datagram_sent_bytes          Bytes sent to other nodes over UDP: copies for link
 datagrams_blocked            1 for each distant peer that this node has dialled, and that does not answer over UDP
 disk_free_bytes              Free space on the data volume
 disk_low                     1 while free space is under the reserve
+disk_sync_seconds            Time that each write to this node's log took, with its sync
 duplicates                   Block entries that repeated a key, and did not run again
 duplicates_filtered          Copies left out of a batch because another batch held their key
 engine_rows                  Rows in the engine's tables
@@ -87,6 +92,7 @@ gateway_subscriptions        Open feed subscriptions
 gateway_take_seconds         Time from a take's arrival in its socket to its outcome
 gateway_using                1 for each worker, executor and follower in use
 gateway_verdicts             Final replies to copies
+gateway_wait_seconds         Time for which this worker's watermark has waited for a gateway that trailed
 height                       The newest block executed, or at a gateway published
 history_bytes                The archive's size on disk
 index_lag_blocks             Blocks that the index by account has yet to cover
@@ -101,6 +107,12 @@ lanes_healthy                1 while this worker's batches are committed in time
 late_gateways                Gateways whose watermarks this worker no longer waits for
 late_lanes                   Workers whose watermarks the seal no longer waits for
 leading                      1 while this replica leads
+late_worker                  1 for each worker whose watermarks the seal no longer waits for
+link_duplicate_packets       Packets sent again to a peer that turned out to have them already
+link_packets                 Packets of data sent to a peer over TCP, since the link came up
+link_queue_bytes             Bytes for a peer that have not been sent yet
+link_resent_packets          Packets sent again to a peer. Less the duplicates, they are those that were lost
+link_round_trip_seconds      The round trip to a peer, as TCP has lately measured it
 link_sent_bytes              Bytes sent to other nodes
 linked                       1 while a primary or a worker has a link to its like in that replica
 links                        Peers with a link up
@@ -111,6 +123,8 @@ log_bytes                    The size of this node's log on disk
 log_dropped_lines            Lines of the log that standard error did not take in time
 log_whole                    0 if this node started with an empty or damaged log, until it has caught up
 loop_busy_seconds            Time for which the node's thread has worked
+loop_cpu_seconds             CPU time that the node's thread has used
+loop_stalled_seconds         Time for which the node's thread should have run and did not, in stretches of over 30 ms
 loop_long_turns              Times that it worked for over 2 ms without looking at its sockets
 loop_turns                   Turns of its event loop
 mark_jumps                   Times that a mark has moved at once by over its maintenance rate
@@ -120,6 +134,7 @@ markets_open                 Markets that are not halted, and have a fresh price
 markets_reduce_only          Those of the open markets that take only closing orders
 markets_stale                Markets that are not halted, and lack a fresh price
 heavy_queue_bytes            Heavy senders' batches that wait at this worker for its links or the disks
+heavy_queue_wait_seconds     Time for which some have waited: for certificates, for room in sockets or at its port, or because round trips showed a queue
 missing_batches              Committed batches that this worker has yet to fetch
 negative_equity_accounts     Accounts that owe more than they hold
 oldest_anchor                The index of the oldest anchor in the log
@@ -148,6 +163,8 @@ resting_orders               Orders on the books
 rules                        The version of the rules under which blocks run
 rules_prepared               The newest rules to which this executor could change without a long pause
 rules_required               The rules that every node must be able to run. `tidewater finalize` raises it
+seal_wait_seconds            The total age of the blocks whose seal waited last for this worker, as each wait ended
+seal_waits                   Blocks whose seal waited last for this worker's watermark, in this leader's term
 serving                      1 while this node is caught up, and answers gateways
 snapshot_bytes               The size of the newest snapshot
 snapshot_height              The block of the newest snapshot

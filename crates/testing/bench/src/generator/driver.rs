@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Result, bail, ensure};
 use tidewater_check::history::Recorder;
 use tidewater_net::TURN_PER_WORK;
-use tidewater_types::{Effect, Entry, Micros};
+use tidewater_types::{Effect, Entry, Micros, cache};
 use tidewater_workload::{Intent, Prices, Retry, RetryTo, RetryUntil, Schedule};
 
 use super::connections::Connections;
-use super::crew::{Crew, Cue};
 use super::ledger::{End, Ledger};
+use super::thread_load::{Cue, ThreadLoad};
 use super::trader::{Message, Traders};
 use super::{DRAIN_US, Progress, Shared};
 use crate::clock;
@@ -22,18 +22,20 @@ const INSIST: Retry = Retry { after_us: 500_000, copies: 18, to: RetryTo::Same, 
 const RESTING_IN_FLIGHT: usize = 8192;
 /// Bounds on one turn, so that a thread that is behind still reads its replies.
 const DRAWS_PER_TURN: usize = 4096;
-/// So many wait for memory together.
-const DRAWS_AT_ONCE: usize = 16;
+/// Draws are made so far ahead of their turn, to load what they need meanwhile: first the sender, and half way what that
+/// points to.
+const DRAWS_AHEAD: usize = 16;
 const LOOK_UPS_PER_TURN: usize = 32;
 const HANG_UPS_PER_TURN: usize = 64;
 /// A busy thread draws a turn out to this many, so that more messages share a write. The wait counts as latency.
-const LONGEST_TURNS: Micros = 3;
+const LONGEST_TURNS: Micros = 6;
 const TENDING_US: Micros = 5_000;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
     published: Arc<Mutex<Progress>>,
     schedule: Schedule,
+    drawn: VecDeque<Intent>,
     prices: Prices,
     senders: usize,
     traders: Traders,
@@ -47,23 +49,24 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(
         shared: Arc<Shared>,
-        crew: Crew,
+        thread_load: ThreadLoad,
         thread: u32,
         recorder: Recorder,
         published: Arc<Mutex<Progress>>,
     ) -> Result<Self> {
         let groups = &shared.population.workload.groups;
         let policies = groups.iter().map(|group| group.retry).chain([Some(INSIST)]);
-        let ledger = Ledger::new(policies, (crew.peak_per_s as usize).clamp(1 << 16, 1 << 22));
+        let ledger = Ledger::new(policies, (thread_load.peak_per_s as usize).clamp(1 << 16, 1 << 22));
         Ok(Self {
-            schedule: Schedule::new(shared.population.clone(), &crew.members),
+            schedule: Schedule::new(shared.population.clone(), &thread_load.members),
+            drawn: VecDeque::new(),
             prices: Prices::new(&shared.population.workload),
-            senders: crew.members.len(),
-            traders: Traders::new(shared.roster.clone(), crew.traders, thread),
-            connections: Connections::new(crew.lines, ledger, shared.gateways.clone(), recorder)?,
-            cues: crew.cues.into(),
+            senders: thread_load.members.len(),
+            traders: Traders::new(shared.roster.clone(), thread_load.traders, thread),
+            connections: Connections::new(thread_load.lines, ledger, shared.gateways.clone(), recorder)?,
+            cues: thread_load.cues.into(),
             to_hang_up: Vec::new(),
-            turn_us: crew.turn_us,
+            turn_us: thread_load.turn_us,
             next_tending_us: 0,
             published,
             shared,
@@ -116,16 +119,20 @@ impl Driver {
         let give_up_us = start_us + self.shared.population.workload.duration_us + DRAIN_US;
         // Every key has expired by then, and the venue is owed time to answer whatever is sent.
         self.connections.last_send_us = give_up_us - DRAIN_US / 2;
+        self.drawn.extend(self.schedule.by_ref().take(DRAWS_AHEAD));
         loop {
             let now_us = clock::now_us();
             self.take_cues(start_us, now_us);
-            for _ in 0..DRAWS_PER_TURN / DRAWS_AT_ONCE {
-                if !self.draw(start_us, now_us) {
+            for _ in 0..DRAWS_PER_TURN {
+                let Some(intent) = self.drawn.pop_front_if(|it| start_us + it.due_us <= now_us) else {
                     break;
-                }
+                };
+                self.draw();
+                self.prices.advance(intent.due_us);
+                self.act(intent, start_us + intent.due_us);
             }
             let next_cue_us = self.cues.front().map(|&(at_us, _)| at_us);
-            let next_us = self.schedule.next_due_us().into_iter().chain(next_cue_us).min();
+            let next_us = self.drawn.front().map(|it| it.due_us).into_iter().chain(next_cue_us).min();
             if now_us >= give_up_us || next_us.is_none() && self.connections.ledger.is_empty() {
                 ensure!(next_us.is_none(), "this machine cannot generate the workload's load");
                 return Ok(());
@@ -135,20 +142,12 @@ impl Driver {
         }
     }
 
-    /// Acts on the next few draws that are due. Says whether more may be.
-    fn draw(&mut self, start_us: Micros, now_us: Micros) -> bool {
-        let mut drawn = [None; DRAWS_AT_ONCE];
-        for intent in &mut drawn {
-            if self.schedule.next_due_us().is_none_or(|due_us| start_us + due_us > now_us) {
-                break;
-            }
-            *intent = self.schedule.next().inspect(|intent| self.traders.prefetch(intent));
+    #[inline]
+    fn draw(&mut self) {
+        self.drawn.extend(self.schedule.next().inspect(|intent| self.traders.prefetch_sender(intent)));
+        if let Some(line) = self.drawn.get(DRAWS_AHEAD / 2).and_then(|it| self.traders.prefetch_orders(it)) {
+            cache::prefetch_all(self.connections.line(line));
         }
-        for &intent in drawn.iter().flatten() {
-            self.prices.advance(intent.due_us);
-            self.act(intent, start_us + intent.due_us);
-        }
-        drawn[DRAWS_AT_ONCE - 1].is_some()
     }
 
     /// Writes what is queued, and then reads until the next turn: at `wanted_us`, or sooner for timers.

@@ -125,21 +125,20 @@ impl Gateways {
     }
 
     /// Tries `home`, and the other gateways too if it `may_move`, until one has logged the whole route in.
-    /// `shunned` comes last, after the rest of its region, so that the loss of a region never takes both of a pair.
+    /// The `shunned` come last, after the rest of their regions, as in the SDKs. Last of all is the partner's, so that the loss of
+    /// a region never takes both of a pair, and before it one that was left.
     pub async fn connect(
         self: Arc<Self>,
         route: Arc<Route>,
         home: GatewayId,
-        shunned: Option<GatewayId>,
+        shunned: [Option<GatewayId>; 2],
         may_move: bool,
     ) -> (GatewayId, Link) {
         loop {
             let others = self.fallbacks.draw().into_iter().filter(|&it| may_move && it != home);
             let mut candidates: Vec<GatewayId> = [home].into_iter().chain(others).collect();
-            if let Some(shunned) = shunned.filter(|_| may_move) {
-                candidates
-                    .sort_by_key(|&it| (self.site.region(it) == self.site.region(shunned), it == shunned));
-            }
+            let likeness = |it, shunned| (self.site.region(it) == self.site.region(shunned), it == shunned);
+            candidates.sort_by_key(|&it| shunned.map(|shunned| shunned.map(|shunned| likeness(it, shunned))));
             for gateway in candidates {
                 match self.dial(&route, gateway).await {
                     Ok(link) => return (self.follow(gateway), link),

@@ -37,15 +37,13 @@ pub(super) struct Line {
     pub is_spare: bool,
     /// The gateway that its senders are beside: its own, or that of the line that it stands by for.
     pub near: GatewayId,
-    /// When it may connect again, if its senders chose to leave.
-    pub redial_us: Micros,
     pub feeds: Vec<Feed>,
     /// Where it is connected, or last was.
     pub gateway: GatewayId,
     /// The gateway of its last lost connection, and when it was lost.
     pub left: Option<(GatewayId, Micros)>,
-    /// Its gateway has said that it is busy, so another is tried first.
-    pub turned_away: bool,
+    /// Its gateway has said that it is busy, or its senders chose to leave. So another is tried first.
+    pub shuns_gateway: bool,
     pub session: Option<Session>,
     /// Copies that have not gone to the socket yet, with their due times.
     pub waiting: VecDeque<(Slot, Micros)>,
@@ -112,11 +110,10 @@ impl Line {
             failover: None,
             is_spare: false,
             near: home,
-            redial_us: 0,
             feeds: Vec::new(),
             gateway: home,
             left: None,
-            turned_away: false,
+            shuns_gateway: false,
             session: None,
             waiting: VecDeque::new(),
             queued_to_write: false,

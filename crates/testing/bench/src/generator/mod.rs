@@ -9,8 +9,8 @@
 //!
 //! With `failover`, the SDKs' own logic judges the two gateways. A late cancel gets one extra copy at the
 //! second, which is in another region. New messages go there while the first is beaten, and after a second of
-//! that the first is left, with its unanswered keys sent again. On one machine the distance to the second
-//! gateway is added to its pings, and not to its messages, so latencies through it lack that round trip.
+//! that the two swap places. When a gateway is left, another is dialled at once. On one machine the distance to the
+//! second gateway is added to its pings, and not to its messages, so latencies through it lack that round trip.
 //!
 //! Connections that peak above 1,000 messages a second, and groups above 100,000, run on other threads than
 //! the quiet ones, and handshakes on others again, so that a burst or a storm of reconnections does not delay
@@ -27,7 +27,6 @@
 //! connection, which is written at most four times in a batch interval, as often as a gateway reads.
 
 mod connections;
-mod crew;
 mod deafness;
 mod driver;
 mod fallbacks;
@@ -37,6 +36,7 @@ mod line;
 mod link;
 mod requote;
 mod shelf;
+mod thread_load;
 mod trader;
 mod websocket;
 
@@ -114,8 +114,10 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
     let Job { site, population, slice, history, start_us, cores, own_cores } = job;
     let roster = Arc::new(Roster::load(&site, &population.workload)?);
     let bundles = wiring::bundles(&population.workload, &site, slice)?;
-    let crews = crew::crews(&population, &roster, bundles, cores, &site.file);
-    let (connections, files) = (crews.iter().map(|crew| crew.lines.len()).sum::<usize>(), most_open_files()?);
+    let thread_loads =
+        thread_load::thread_loads(&population, &roster, bundles, (cores, own_cores.len()), &site.file);
+    let (connections, files) =
+        (thread_loads.iter().map(|thread_load| thread_load.lines.len()).sum::<usize>(), most_open_files()?);
     ensure!(
         connections + SPARE_FILES <= files,
         "slice {slice} has {connections} connections, and a process may open {files} files: use more slices"
@@ -136,8 +138,8 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
     let shared = Arc::new(Shared { population, roster, gateways: Arc::new(gateways), start_us });
 
     let (mut threads, mut published) = (Vec::<JoinHandle<Result<()>>>::new(), Vec::new());
-    let count = crews.len();
-    for (crew, number) in crews.into_iter().zip(0..) {
+    let count = thread_loads.len();
+    for (thread_load, number) in thread_loads.into_iter().zip(0..) {
         let recorder =
             Recorder::create(history, &parts::name(slice, Slice { index: number as usize, count }))?;
         let (shared, progress) = (shared.clone(), Arc::new(Mutex::new(Progress::default())));
@@ -145,7 +147,7 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
         let core = own_cores.get(number as usize).copied().filter(|_| count <= own_cores.len());
         let drive = move || {
             core.map(|core| tidewater_cluster::confine(&[core])).transpose()?;
-            Driver::new(shared, crew, (slice.index as u32) << 8 | number, recorder, progress)?.run()
+            Driver::new(shared, thread_load, (slice.index as u32) << 8 | number, recorder, progress)?.run()
         };
         threads.push(thread::Builder::new().name(format!("generator-{number}")).spawn(drive)?);
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::{Ladder, MAX_CANCELS, MAX_SLOTS};
@@ -25,12 +26,12 @@ const GRANT_MARKETS: usize = 1_000;
 /// One of a sender's keys, and the connections that it is logged in on.
 pub(super) struct Voice {
     pub sender: SenderId,
-    pub lines: Vec<u32>,
+    pub lines: SmallVec<[u32; 4]>,
 }
 
 pub(super) struct Trader {
     /// Its own key, and then those that it minted.
-    voices: Vec<Voice>,
+    voices: SmallVec<[Voice; 1]>,
     live: Vec<Live>,
     last_gone: Option<Live>,
     /// Where it has sent mass quotes that it has not pulled.
@@ -39,7 +40,7 @@ pub(super) struct Trader {
 }
 
 impl Trader {
-    pub fn new(voices: Vec<Voice>) -> Self {
+    pub fn new(voices: SmallVec<[Voice; 1]>) -> Self {
         Self { voices, live: Vec::new(), last_gone: None, ladders: Vec::new(), turn: 0 }
     }
 
@@ -139,11 +140,22 @@ impl Traders {
         }
     }
 
-    /// Starts loading the order that this draw may take away.
+    /// Starts loading this draw's sender and account.
     #[inline]
-    pub fn prefetch(&self, intent: &Intent) {
+    pub fn prefetch_sender(&self, intent: &Intent) {
+        cache::prefetch_all(&self.traders[intent.sender]);
+        cache::prefetch(&self.roster.accounts[intent.account as usize]);
+    }
+
+    /// Starts loading the order that this draw may take away, and the place of one that it may add. Returns a line
+    /// that it may go by.
+    #[inline]
+    pub fn prefetch_orders(&self, intent: &Intent) -> Option<u32> {
         let trader = &self.traders[intent.sender];
-        cache::prefetch(trader.live.as_ptr().wrapping_add(trader.picked(intent.pick)));
+        for place in [trader.picked(intent.pick), trader.live.len()] {
+            cache::prefetch(trader.live.as_ptr().wrapping_add(place));
+        }
+        trader.voices[0].lines.first().copied()
     }
 
     /// Calls `send` with the message that `intent` stands for, or the two of a flash.

@@ -80,7 +80,7 @@ impl FaultInjector<'_> {
             }
             Harm::Pause => {
                 holds().paused.push(target);
-                self.cluster.pause(target)?;
+                self.cluster.begin_pause(target)?;
             }
             Harm::Isolate(direction) => begin(cluster::Harm::Isolate(direction))?,
             Harm::Lag { delay_us } => begin(cluster::Harm::Lag(delay_us))?,

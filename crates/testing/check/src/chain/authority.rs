@@ -51,12 +51,17 @@ impl Authority {
                 (Action::GrantWithin(grant), effect) if succeeded(effect) => {
                     self.grant(grant.agent, grant.account).grant(entry.key, height, true);
                 }
+                (Action::Delegate(it), effect) if succeeded(effect) => {
+                    self.grant(it.0.agent, it.0.account).grant(entry.key, height, true);
+                }
                 (Action::GrantSupervisor(it), effect) if succeeded(effect) => {
                     self.grant(it.0.agent, it.0.account).grant(entry.key, height, true);
                 }
                 (&Action::RetireKey { agent }, effect) if succeeded(effect) => _ = self.retired.insert(agent),
                 (_, Effect::Registered { sender }) => self.newest_sender = sender,
-                (&Action::Revoke { account, agent }, effect) if succeeded(effect) => {
+                (action, effect)
+                    if let Some((account, agent)) = action.revocation().filter(|_| succeeded(effect)) =>
+                {
                     let could_trade = self.may_trade(agent, account, height);
                     let delegation = self.agents.entry((agent, account)).or_default();
                     delegation.ended_at = could_trade.then_some((height, position)).or(delegation.ended_at);

@@ -11,8 +11,9 @@ mod reopening;
 mod rereading;
 mod solvency;
 
-use std::io;
 use std::ops::RangeInclusive;
+use std::sync::mpsc;
+use std::{io, thread};
 
 use tidewater_types::action::Operation;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record, Removal};
@@ -33,6 +34,9 @@ use crate::headers;
 use crate::history::{Stream, invalid};
 use crate::records::{Evidence, KeyRecord, Position};
 use crate::spill::Spill;
+
+/// In blocks.
+const DECODED_AHEAD: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Chain {
@@ -76,23 +80,33 @@ pub(crate) fn longest(streams: &[Stream]) -> io::Result<(&Stream, Vec<&Stream>)>
     Ok((longest, streams.into_iter().map(|(_, stream)| stream).collect()))
 }
 
-/// Calls `visit` with each block, its records, and the position of the first of them.
+/// Calls `visit` with each block, its records, and the position of the first of them. Another thread reads and decodes them.
 fn replay(
     stream: &Stream,
     mut visit: impl FnMut(&Block, &[Record], Position) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (mut records, mut position, mut height) = (Vec::new(), 0, 0);
-    stream.read(|block: Block| {
+    let ((decoded, to_visit), (visited, to_reuse)) = (mpsc::sync_channel(DECODED_AHEAD), mpsc::channel());
+    let mut height = 0;
+    let decode = move |block: Block| {
         height += 1;
         if block.header.height.0 != height {
             return Err(invalid(format!("block {} stands where block {height} should", block.header.height)));
         }
-        position += records.len() as u64;
+        let mut records: Vec<Record> = to_reuse.try_recv().unwrap_or_default();
         records.clear();
         for record in block.records() {
             records.push(record.map_err(|error| invalid(format!("block {height}: {error}")))?);
         }
-        visit(&block, &records, position)
+        decoded.send((block, records)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    };
+    thread::scope(|scope| {
+        let (reading, mut position) = (scope.spawn(|| stream.read(decode)), 0);
+        for (block, records) in to_visit {
+            visit(&block, &records, position)?;
+            position += records.len() as u64;
+            _ = visited.send(records);
+        }
+        reading.join().expect("decoding does not panic")
     })
 }
 
@@ -200,6 +214,7 @@ fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
                     | Action::CancelAll { .. }
                     | Action::CancelLabelled(_)
                     | Action::Revoke { .. }
+                    | Action::RevokeAndClose(_)
             )
         {
             findings.add(Promise::BlockOrder, || format!("block {height} runs {entry:?} after a take"));

@@ -51,7 +51,7 @@ pub(crate) fn check(
         }
         let traffic = Traffic::read(run, shares, offers, second)?;
         for first_tenth in tenths {
-            let window = Window::new(run, capacity, &traffic, first_tenth % 10);
+            let window = Window::new(capacity, &traffic, first_tenth % 10);
             let mut judge = |subject: Subject, due| {
                 let stretch = Stretch { first_tenth, windows: 1, due };
                 stretch.check(run, subject, &mut findings);

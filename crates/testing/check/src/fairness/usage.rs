@@ -1,6 +1,6 @@
 //! What was offered and admitted in the three seconds that hold the windows which start in one.
 
-use std::collections::BTreeMap;
+use std::cell::OnceCell;
 use std::io;
 use std::ops::Range;
 
@@ -19,7 +19,10 @@ const STEP_US: Micros = TENTH_US / STEPS_PER_TENTH as u64;
 pub(super) struct Traffic {
     pub slices: Slices,
     pub venue: Usage,
-    pub holders: BTreeMap<(Class, HolderId), Usage>,
+    /// Of each class, in order, with their weights.
+    pub holders: [Vec<(HolderId, f64, Usage)>; 4],
+    /// The level of each class in each slice, which up to ten windows ask for.
+    pub levels: [OnceCell<Vec<f64>>; 4],
 }
 
 /// A slice ends at each tenth of a second, and where a group starts or stops. Times are as [`Run::offset_us`] gives them.
@@ -78,7 +81,12 @@ impl Traffic {
                 }
             }
         })?;
-        Ok(Self { slices, venue, holders: holders.into_iter().collect() })
+        let mut by_class: [Vec<_>; 4] = Default::default();
+        for ((class, holder), usage) in holders {
+            by_class[class as usize].push((holder, f64::from(run.weight(holder)), usage));
+        }
+        by_class.iter_mut().for_each(|holders| holders.sort_unstable_by_key(|&(holder, ..)| holder));
+        Ok(Self { slices, venue, holders: by_class, levels: Default::default() })
     }
 
     /// What `usage` offered in one tenth of a second.
@@ -90,13 +98,15 @@ impl Traffic {
     /// as long as its further parts would.
     pub fn stays_over(&self, usage: &Usage, tenths: Range<usize>, limit: f64) -> bool {
         let slices = self.slices.of(tenths.clone());
-        let largest = usage.slices[slices.clone()].iter().map(|it| it.largest_list_price).fold(1, u16::max);
-        let mut gaps = tenths.clone().scan(0.0, |length, tenth| {
+        if usage.sum(slices.clone(), |it| it.offered) <= limit * tenths.len() as f64 {
+            return false;
+        }
+        let largest = usage.slices[slices].iter().map(|it| it.largest_list_price).fold(1, u16::max);
+        let mut gaps = tenths.scan(0.0, |length, tenth| {
             *length = if self.offered_in(usage, tenth) > limit { 0.0 } else { *length + 1.0 };
             Some(*length)
         });
         gaps.all(|length| length == 0.0 || length * limit < f64::from(largest - 1))
-            && usage.sum(slices, |it| it.offered) > limit * tenths.len() as f64
     }
 
     /// Whether its offers stay at or below each tenth's limit for over 200 ms: in three of the tenths, or for one

@@ -8,10 +8,8 @@ use super::WINDOW_TENTHS;
 use super::due::Due;
 use super::usage::{Traffic, Usage};
 use crate::capacity::Capacity;
-use crate::run::Run;
 
 pub(super) struct Window<'a> {
-    run: &'a Run<'a>,
     capacity: &'a Capacity,
     traffic: &'a Traffic,
     tenths: Range<usize>,
@@ -22,12 +20,12 @@ pub(super) struct Window<'a> {
 
 impl<'a> Window<'a> {
     /// It begins at this tenth of `traffic`.
-    pub fn new(run: &'a Run, capacity: &'a Capacity, traffic: &'a Traffic, first: usize) -> Self {
+    pub fn new(capacity: &'a Capacity, traffic: &'a Traffic, first: usize) -> Self {
         let tenths = first..first + WINDOW_TENTHS;
         let of_tenth =
             |tenth: usize| capacity.total(traffic.slices.span_us(traffic.slices.of(tenth..tenth + 1)));
         let has_lull = traffic.stays_within(&traffic.venue, tenths.clone(), of_tenth);
-        Self { run, capacity, traffic, slices: traffic.slices.of(tenths.clone()), tenths, has_lull }
+        Self { capacity, traffic, slices: traffic.slices.of(tenths.clone()), tenths, has_lull }
     }
 
     pub fn venue(&self) -> Due {
@@ -41,15 +39,16 @@ impl<'a> Window<'a> {
 
     /// Those that were over their share throughout.
     pub fn holders(&self, class: Class) -> Vec<(HolderId, Due)> {
-        let holders = self.traffic.holders.range((class, HolderId(0))..=(class, HolderId(u32::MAX)));
-        let holders =
-            holders.map(|(&(_, holder), usage)| (holder, f64::from(self.run.weight(holder)), usage));
+        let holders = self.traffic.holders[class as usize].iter();
+        let holders = holders.map(|(holder, weight, usage)| (*holder, *weight, usage));
         let level = |slices: Range<usize>| {
-            let demands = holders
-                .clone()
-                .map(|(_, weight, usage)| (usage.sum(slices.clone(), |it| it.offered), weight));
-            let supply = holders.clone().map(|(_, _, usage)| usage.sum(slices.clone(), |it| it.admitted));
-            max_min_level(demands.collect(), supply.sum())
+            let (mut demands, mut supply) = (Vec::new(), 0.0);
+            for (_, weight, usage) in holders.clone() {
+                let offered = usage.sum(slices.clone(), |it| it.offered);
+                demands.extend((offered > 0.0).then_some((offered, weight)));
+                supply += usage.sum(slices.clone(), |it| it.admitted);
+            }
+            max_min_level(demands, supply)
         };
         let window_level = level(self.slices.clone());
         let rate_per_tenth = |weight: f64| window_level * weight / WINDOW_TENTHS as f64;
@@ -60,13 +59,15 @@ impl<'a> Window<'a> {
         let is_sliced = self.has_lull
             || self.traffic.slices.have_edge(self.slices.clone())
             || holders.clone().any(eases_off);
-        let slice_levels: Option<Vec<f64>> = is_sliced.then(|| self.each_slice().map(level).collect());
+        let all_levels = || (0..self.traffic.venue.slices.len()).map(|it| level(it..it + 1)).collect();
+        let slice_levels = is_sliced
+            .then(|| &self.traffic.levels[class as usize].get_or_init(all_levels)[self.slices.clone()]);
         let stays_over = |&(_, weight, usage): &(HolderId, f64, &Usage)| {
             self.traffic.stays_over(usage, self.tenths.clone(), rate_per_tenth(weight))
         };
         let due = |(holder, weight, usage): (HolderId, f64, &Usage)| {
             let costs = &usage.slices[self.slices.clone()];
-            let sliced = slice_levels.as_ref().map(|levels| {
+            let sliced = slice_levels.map(|levels| {
                 costs.iter().zip(levels).map(|(it, level)| f64::from(it.offered).min(level * weight)).sum()
             });
             (holder, Due::of_holder(costs, window_level * weight, sliced))

@@ -45,9 +45,11 @@ impl Subscriber {
 impl Clients {
     pub(super) fn tend_subscribers(&mut self, now_us: Micros) {
         for it in &mut self.subscribers {
-            let desk = &self.desks[usize::from(it.gateway.0)];
+            let endpoint = &self.endpoints[usize::from(it.gateway.0)];
             let is_due = now_us >= it.turn_us && (it.id.is_none() || self.traders.is_some());
-            let Some(connection) = desk.connection.filter(|_| is_due && desk.following) else { continue };
+            let Some(connection) = endpoint.connection.filter(|_| is_due && endpoint.following) else {
+                continue;
+            };
             let (request, longest_us) = if let Some(id) = it.id.take() {
                 (Request::Unsubscribe { id }, 300 * MS)
             } else {

@@ -44,14 +44,14 @@ impl Failover {
 impl Clients {
     pub fn submit_with_failover(&mut self, now_us: Micros, entry: Entry, home: GatewayId) -> Ticket {
         // An SDK knows at once that its connection has closed, and drops nothing for that.
-        if self.desk(self.failovers[usize::from(home.0)].gateways[0]).seen.0 == 0 {
+        if self.endpoint(self.failovers[usize::from(home.0)].gateways[0]).seen.0 == 0 {
             self.tend_failovers(now_us);
         }
         let Failover { pair, gateways, .. } = &self.failovers[usize::from(home.0)];
         let (is_diverted, is_cancel) = (pair.is_diverted(), is_cancel(&entry.action));
         let gateway = gateways[usize::from(is_diverted)];
         let ticket = self.submit(now_us, entry, Some(gateway), 0);
-        let copy = self.desk(gateway).open.last_key_value().filter(|it| *it.1 == ticket).map(|it| *it.0);
+        let copy = self.endpoint(gateway).open.last_key_value().filter(|it| *it.1 == ticket).map(|it| *it.0);
         let failover = &mut self.failovers[usize::from(home.0)];
         failover.pair.sent();
         failover.active_until_us = now_us + SILENCE_US;
@@ -91,7 +91,7 @@ impl Clients {
     }
 
     fn tend(&mut self, now_us: Micros, failover: &mut Failover) {
-        match (failover.gateways.map(|it| self.desk(it).seen.0 > 0), failover.pair.has_second()) {
+        match (failover.gateways.map(|it| self.endpoint(it).seen.0 > 0), failover.pair.has_second()) {
             ([false, true], _) => self.leave(now_us, failover, Line::First),
             ([_, false], true) => self.leave(now_us, failover, Line::Second),
             ([true, true], false) => failover.pair.second_opened(now_us),
@@ -99,7 +99,7 @@ impl Clients {
         }
         let [first, second] = failover.gateways;
         while let Ok((ticket, _)) = failover.unanswered.next_copy(&mut failover.pair, now_us, |(_, copy)| {
-            self.desks[usize::from(first.0)].open.contains_key(copy)
+            self.endpoints[usize::from(first.0)].open.contains_key(copy)
         }) {
             self.follow(now_us, ticket, second);
         }

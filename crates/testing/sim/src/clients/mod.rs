@@ -2,6 +2,7 @@
 //! key, look keys up, and record all of it for the checker.
 
 mod audience;
+pub mod budgets;
 mod failover;
 mod leverage;
 pub mod operators;
@@ -59,7 +60,7 @@ pub struct Intent {
 }
 
 #[derive(Default)]
-struct Desk {
+struct Endpoint {
     connection: Option<ConnectionId>,
     senders: BTreeSet<SenderId>,
     following: bool,
@@ -88,7 +89,7 @@ pub struct Clients {
     pub refused_at_random: u64,
     pub readers: Readers,
     random: Random,
-    desks: Vec<Desk>,
+    endpoints: Vec<Endpoint>,
     subscribers: Vec<Subscriber>,
     failovers: Vec<Failover>,
     pings: u32,
@@ -120,7 +121,7 @@ impl Clients {
             refused_at_random: 0,
             readers: Readers::default(),
             random: Random::from_rng(random),
-            desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
+            endpoints: scenario.homes.iter().map(|_| Endpoint::default()).collect(),
             subscribers: Subscriber::all(scenario),
             failovers: Failover::all(scenario),
             pings: 0,
@@ -133,7 +134,7 @@ impl Clients {
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = GatewayId> + use<> {
-        (0..self.desks.len() as u16).map(GatewayId)
+        (0..self.endpoints.len() as u16).map(GatewayId)
     }
 
     /// Logs in this many more senders, now and on every later connection.
@@ -151,17 +152,19 @@ impl Clients {
 
     /// Whether every sender is logged in everywhere, and every request has had its final reply.
     pub fn is_idle(&self) -> bool {
-        let idle = |desk: &Desk| desk.open.is_empty() && desk.queries.is_empty();
-        self.desks.iter().all(|desk| desk.senders.len() == self.registered.len() && idle(desk))
+        let idle = |endpoint: &Endpoint| endpoint.open.is_empty() && endpoint.queries.is_empty();
+        self.endpoints
+            .iter()
+            .all(|endpoint| endpoint.senders.len() == self.registered.len() && idle(endpoint))
     }
 
     pub fn have_seen(&self, height: Height) -> bool {
-        self.desks.iter().all(|desk| desk.seen >= height)
+        self.endpoints.iter().all(|endpoint| endpoint.seen >= height)
     }
 
     pub fn connect(&mut self, gateway: GatewayId) {
         self.serial += 1;
-        self.desk(gateway).connection = Some(ConnectionId(self.serial.into()));
+        self.endpoint(gateway).connection = Some(ConnectionId(self.serial.into()));
         self.call(gateway, Call::Open);
         self.call(gateway, Call::Request(Request::Extend));
         self.registered.clone().into_iter().for_each(|key| self.call(gateway, Call::LogIn(key)));
@@ -170,13 +173,13 @@ impl Clients {
     pub fn disconnected(&mut self, at_us: Micros, gateway: GatewayId) {
         self.lose_subscriptions(gateway);
         self.lose_reads(gateway);
-        if let Some(connection) = std::mem::take(self.desk(gateway)).connection {
+        if let Some(connection) = std::mem::take(self.endpoint(gateway)).connection {
             self.history.record(&Event::Disconnected { connection: recorded(connection), at_us });
         }
     }
 
     pub fn reconnect(&mut self, now_us: Micros, gateway: GatewayId) {
-        if self.desk(gateway).connection.is_some() {
+        if self.endpoint(gateway).connection.is_some() {
             self.call(gateway, Call::Close);
             self.disconnected(now_us, gateway);
             self.connect(gateway);
@@ -237,11 +240,11 @@ impl Clients {
         }
         let (entry, through) = (intent.entry.clone(), intent.through);
         let Some((gateway, connection)) = self.route(entry.sender, through) else { return };
-        let (seen, connection) = (self.desk(gateway).seen, recorded(connection));
+        let (seen, connection) = (self.endpoint(gateway).seen, recorded(connection));
         tracing::debug!(us = now_us, %gateway, "sends {entry:?}");
         let sent = Sent { due_us: now_us, sent_us: now_us, gateway, connection, seen, entry: entry.clone() };
         let copy = self.history.sent(sent);
-        self.desk(gateway).open.insert(copy, ticket);
+        self.endpoint(gateway).open.insert(copy, ticket);
         self.call(gateway, Call::Request(Request::Submit { id: copy.0, entry }));
     }
 
@@ -284,11 +287,11 @@ impl Clients {
     }
 
     pub fn receive(&mut self, at_us: Micros, gateway: GatewayId, connection: ConnectionId, reply: Reply) {
-        if self.desk(gateway).connection != Some(connection) {
+        if self.endpoint(gateway).connection != Some(connection) {
             return;
         }
         match reply {
-            Reply::LoggedIn { identity, .. } => drop(self.desk(gateway).senders.insert(identity.sender)),
+            Reply::LoggedIn { identity, .. } => drop(self.endpoint(gateway).senders.insert(identity.sender)),
             // A replica that is cut off may not have heard of a new sender yet.
             Reply::LoginFailed { public_key, .. } => self.call(gateway, Call::LogIn(public_key)),
             Reply::Copy { id, arrived, verdict } => {
@@ -298,22 +301,22 @@ impl Clients {
             Reply::Feed { update: Update::Header { header, source }, .. } => {
                 assert!(!matches!(source, tidewater_types::NodeId::Relay(_)), "no client can read that");
                 let read = (header.height.epoch(), header.time.saturating_sub(at_us / MS));
-                let is_newest = self.desks.iter().all(|desk| desk.seen < header.height);
+                let is_newest = self.endpoints.iter().all(|endpoint| endpoint.seen < header.height);
                 self.clock_ms = if self.is_easing && is_newest { read } else { self.clock_ms.max(read) };
-                self.desk(gateway).seen = header.height;
+                self.endpoint(gateway).seen = header.height;
             }
             Reply::Pong { id: 0, time, .. } => self.told = Some(time),
             Reply::Pong { id, height, .. } => self.hear_pong(at_us, id, Pong { height, ails: false }),
             Reply::Ailing { id, height, .. } => self.hear_pong(at_us, id, Pong { height, ails: true }),
             Reply::Feed { id, height, update } => self.fed(at_us, id, height, &update),
             Reply::FeedEnded { id: id @ 1.., reason, .. } => self.feed_ended(at_us, id, reason),
-            Reply::FeedEnded { .. } => self.desk(gateway).following = false,
+            Reply::FeedEnded { .. } => self.endpoint(gateway).following = false,
             Reply::Goodbye { .. } => self.reconnect(at_us, gateway),
             _ => {}
         }
-        let desk = self.desk(gateway);
-        if !desk.following && desk.senders.contains(&SenderId::OPERATOR) {
-            desk.following = true;
+        let endpoint = self.endpoint(gateway);
+        if !endpoint.following && endpoint.senders.contains(&SenderId::OPERATOR) {
+            endpoint.following = true;
             let request =
                 Request::Subscribe { id: 0, asker: SenderId::OPERATOR, topic: Topic::Headers, from: None };
             self.call(gateway, Call::Request(request));
@@ -328,10 +331,10 @@ impl Clients {
         arrived: Height,
         verdict: Verdict,
     ) {
-        let ticket = self.desk(gateway).open.get(&copy).copied();
+        let ticket = self.endpoint(gateway).open.get(&copy).copied();
         tracing::debug!(key = ?ticket.map(|ticket| self.intents[ticket].entry.key), "replies {verdict:?}");
         if verdict != Verdict::Ack {
-            self.desk(gateway).open.remove(&copy);
+            self.endpoint(gateway).open.remove(&copy);
         }
         ticket.inspect(|&ticket| self.intents[ticket].verdict = Some(verdict.clone()));
         if let (Some(ticket), Verdict::Outcome { outcome, .. }) = (ticket, &verdict) {
@@ -362,7 +365,7 @@ impl Clients {
     }
 
     fn answered(&mut self, at_us: Micros, gateway: GatewayId, id: u32, answer: Answer) {
-        match (self.desk(gateway).queries.remove(&id).flatten(), answer) {
+        match (self.endpoint(gateway).queries.remove(&id).flatten(), answer) {
             (_, answer) if self.check_read(id, &answer) => {}
             (Some(ticket), Answer::Fate(fate)) => {
                 let Entry { sender, key, .. } = self.intents[ticket].entry;
@@ -383,28 +386,28 @@ impl Clients {
         let Some((gateway, _)) = self.route(asker, None) else { return };
         self.serial += 1;
         let id = self.serial;
-        self.desk(gateway).queries.insert(id, ticket);
+        self.endpoint(gateway).queries.insert(id, ticket);
         self.call(gateway, Call::Request(Request::Query { id, asker, query }));
     }
 
     /// Like any client, it sends only once it has seen a block from the gateway.
     fn route(&mut self, sender: SenderId, through: Option<GatewayId>) -> Option<(GatewayId, ConnectionId)> {
-        let usable = |(gateway, desk): (GatewayId, &Desk)| {
+        let usable = |(gateway, endpoint): (GatewayId, &Endpoint)| {
             let open = through.is_none_or(|only| only == gateway)
-                && desk.seen.0 > 0
-                && desk.senders.contains(&sender);
-            desk.connection.filter(|_| open).map(|connection| (gateway, connection))
+                && endpoint.seen.0 > 0
+                && endpoint.senders.contains(&sender);
+            endpoint.connection.filter(|_| open).map(|connection| (gateway, connection))
         };
-        let routes: Vec<_> = self.gateways().zip(&self.desks).filter_map(usable).collect();
+        let routes: Vec<_> = self.gateways().zip(&self.endpoints).filter_map(usable).collect();
         (!routes.is_empty()).then(|| pick(&mut self.random, &routes))
     }
 
-    fn desk(&mut self, gateway: GatewayId) -> &mut Desk {
-        &mut self.desks[usize::from(gateway.0)]
+    fn endpoint(&mut self, gateway: GatewayId) -> &mut Endpoint {
+        &mut self.endpoints[usize::from(gateway.0)]
     }
 
     fn call(&mut self, gateway: GatewayId, call: Call) {
-        if let Some(connection) = self.desk(gateway).connection {
+        if let Some(connection) = self.endpoint(gateway).connection {
             self.calls.push((gateway, connection, call));
         }
     }

@@ -134,7 +134,7 @@ impl Clients {
     }
 
     fn newest_seen(&self) -> Height {
-        self.desks.iter().map(|desk| desk.seen).max().unwrap_or_default()
+        self.endpoints.iter().map(|endpoint| endpoint.seen).max().unwrap_or_default()
     }
 
     fn read(&mut self, now_us: Micros) {
@@ -184,7 +184,7 @@ impl Clients {
         let id = self.serial;
         let is_promised = self.readers.rules.get(&gateway) >= Some(&Rules::V6);
         self.readers.reads.insert(id, Read { gateway, due, sent_us, is_promised, probe });
-        self.desk(gateway).queries.insert(id, None);
+        self.endpoint(gateway).queries.insert(id, None);
         self.call(gateway, Call::Request(Request::Query { id, asker, query }));
         true
     }

@@ -12,7 +12,7 @@ use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::{Clients, leverage, operators, public_key, switches};
+use super::{Clients, budgets, leverage, operators, public_key, switches};
 use crate::Random;
 use crate::scenario::{Profile, Scenario, pick};
 
@@ -52,6 +52,7 @@ pub struct Traders {
     has_more_oracles: bool,
     has_named_operators: bool,
     cancels_on_disconnect: bool,
+    has_budgets: bool,
     /// Orders that may still rest.
     orders: Vec<(SenderId, Key)>,
     next_us: Micros,
@@ -73,6 +74,9 @@ impl Traders {
             has_more_oracles: Self::more_oracles(scenario).next().is_some(),
             has_named_operators: operators::keys(scenario).next().is_some(),
             cancels_on_disconnect: profile == Profile::Storm && scenario.seed % 3 == 1,
+            // A storm is mostly spent reopening, when nothing trades. So some mild runs have them too.
+            has_budgets: profile == Profile::Storm && scenario.seed % 7 == 3
+                || profile == Profile::Mild && scenario.seed % 200 == 53,
             orders: Vec::new(),
             next_us: now_us,
             next_flood_us: now_us,
@@ -246,6 +250,9 @@ impl Traders {
         }
         let account = self.random.random_range(0..ACCOUNTS);
         let (owner, agent) = (SenderId(OWNERS.start + account), SenderId(AGENTS.start + account));
+        if self.has_budgets && self.random.random_ratio(1, 10) {
+            return budgets::action(&mut self.random, AccountId(account), [owner, agent, SUPERVISOR]);
+        }
         let trader = pick(&mut self.random, &[owner, agent]);
         let roll = self.random.random_range(0..100);
         if roll < 35 && !self.orders.is_empty() {
@@ -294,6 +301,9 @@ impl Traders {
                 if roll == 88 { owner } else { SUPERVISOR },
                 Action::Revoke { account: AccountId(account), agent },
             ),
+            90..95 if self.has_budgets => {
+                (owner, budgets::grant(&mut self.random, AccountId(account), agent))
+            }
             90..95 => (owner, grant(account)),
             95 if key.0[15].is_multiple_of(4) => {
                 (owner, Action::PreventSelfTrades(later::Delimited(key.0[15] > 99)))

@@ -10,6 +10,8 @@ use crate::world::World;
 
 /// The most that is no fault.
 const USUAL_LOSS: f64 = 0.01;
+/// The most by which a host that others share delays a packet.
+const UNSTEADY_US: Micros = 25_000;
 
 impl Nemesis {
     /// From now on, all links between sites lose so little that it excuses nothing.
@@ -26,6 +28,10 @@ impl Nemesis {
         world.network.congestion = pick(&mut world.random, &[Congestion::Reno, Congestion::Tolerant]);
         // A primary of a quiet venue sends some hundreds of kilobytes a second.
         let bytes_per_s = pick(&mut world.random, &[20_000, 200_000, 2_000_000]);
+        if world.network.draw_unsteady(&target.nodes, UNSTEADY_US, world.now_us() + span_us) > 0 {
+            world.coverage.count("unsteady hosts");
+            world.note(format_args!("some hosts of {} delay their packets at random", target.name));
+        }
         match world.random.random_range(0..5) {
             0 | 1 => self.lose_packets(world, target, other, span_us),
             2 | 3 => {

@@ -17,7 +17,7 @@ use crate::world::{Failure, World};
 const TAKEOVER_US: Micros = 5000 * MS;
 /// For how many milliseconds a limping process runs, and in every how many. It stops for about as long as the
 /// others' patience, or for many times that.
-pub(super) const GAITS: &[(u64, u64)] = &[(5, 35), (10, 70), (100, 900)];
+pub(super) const DUTY_CYCLES: &[(u64, u64)] = &[(5, 35), (10, 70), (100, 900)];
 const DEPOSED: &str = "the leader was deposed for a delay that every replica shares";
 
 impl Nemesis {
@@ -73,7 +73,7 @@ impl Nemesis {
             [0..1, 1..7, 1..1 + paused].map(|it| Target::primaries(world, &order[it]));
         self.cut(world, &others, &leader, false, span_us);
         self.pause(world, &paused, span_us);
-        self.limp(world, &leader, GAITS[0], world.now_us() + span_us - 1)?;
+        self.limp(world, &leader, DUTY_CYCLES[0], world.now_us() + span_us - 1)?;
         if world.witness.proposing == term { Err("a deaf leader was not replaced".into()) } else { Ok(()) }
     }
 
@@ -88,11 +88,16 @@ impl Nemesis {
             _ => any_gateway(world),
         };
         let (fault, end_us) = (describe(world, &target, SPAN_US), world.now_us() + SPAN_US);
-        let gait = pick(&mut world.random, GAITS);
-        self.limp(world, &target, gait, world.now_us() + EXCUSED_US.next_multiple_of(gait.1 * MS))?;
+        let duty_cycle = pick(&mut world.random, DUTY_CYCLES);
+        self.limp(
+            world,
+            &target,
+            duty_cycle,
+            world.now_us() + EXCUSED_US.next_multiple_of(duty_cycle.1 * MS),
+        )?;
         let struck = describe(world, &target, 0).gateways;
         let probes = Probes::send(world, &struck);
-        self.limp(world, &target, gait, end_us)?;
+        self.limp(world, &target, duty_cycle, end_us)?;
         probes.verdict(world).map(|()| fault)
     }
 

@@ -4,7 +4,7 @@
 use rand::Rng;
 use tidewater_types::{QUORUM, REPLICAS, ReplicaId, Shard};
 
-use super::sick::GAITS;
+use super::sick::DUTY_CYCLES;
 use super::storm::replicas;
 use super::{Disk, Nemesis, Target};
 use crate::probes::Probes;
@@ -55,8 +55,8 @@ impl Nemesis {
         }
         let probes = Probes::send(world, &[]);
         if world.random.random_ratio(1, 4) {
-            let (target, gait) = (part(world, outside), pick(&mut world.random, GAITS));
-            self.limp(world, &target, gait, end_us - 1)?;
+            let (target, duty_cycle) = (part(world, outside), pick(&mut world.random, DUTY_CYCLES));
+            self.limp(world, &target, duty_cycle, end_us - 1)?;
         }
         world.run_for(end_us - 1 - world.now_us())?;
         probes.verdict(world)?;

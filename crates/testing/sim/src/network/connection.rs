@@ -60,6 +60,8 @@ pub struct Flight {
     pub repeats: u32,
     /// Its time in queues on the way.
     pub queued_us: Micros,
+    /// What else made it slower than the quickest. Its sender cannot tell the two apart.
+    pub delayed_us: Micros,
     pub met_a_full_queue: bool,
 }
 
@@ -137,6 +139,12 @@ impl Connection {
         self.window as u64 * SEGMENT_BYTES
     }
 
+    /// About 400 KB, as real connections were seen to have.
+    #[cfg(test)]
+    pub fn open_window(&mut self) {
+        self.window = self.window.max(280.0);
+    }
+
     /// Counts a message, unless the queue is full.
     pub fn admit(&mut self, bytes: u64) -> bool {
         let queued_bytes = self.carried.queued_bytes();
@@ -211,7 +219,15 @@ impl Connection {
         self.counts.sent_packets += 1;
         self.counts.lost_packets += u32::from(repeats > 0);
         (self.flying, self.serial) = (self.flying + 1, self.serial + 1);
-        Some(Flight { serial: self.serial, segment, bytes, repeats, queued_us: 0, met_a_full_queue: false })
+        Some(Flight {
+            serial: self.serial,
+            segment,
+            bytes,
+            repeats,
+            queued_us: 0,
+            delayed_us: 0,
+            met_a_full_queue: false,
+        })
     }
 
     pub fn lose(&mut self, flight: Flight) {
@@ -256,7 +272,7 @@ impl Connection {
         }
         let is_used = 2.0 * f64::from(self.flying) >= self.window;
         self.flying -= 1;
-        self.delay_us = (7 * self.delay_us + flight.queued_us) / 8;
+        self.delay_us = (7 * self.delay_us + flight.queued_us + flight.delayed_us) / 8;
         let growth = match congestion {
             Congestion::Tolerant if flight.queued_us > TOLERATED_QUEUE_US => -0.25,
             _ if !is_used => 0.0,

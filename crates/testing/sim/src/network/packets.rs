@@ -89,7 +89,8 @@ impl Network {
         }
         let jitter_us = super::jitter_us(self.jitter_us, &mut self.random);
         let at_us = self.path(flow.from, flow.to).travel(now_us + queued_us, flow.channel, jitter_us);
-        due.push((at_us, Due::Step(Step::Reach(Flight { queued_us, ..flight }))));
+        let delayed_us = self.path(flow.from, flow.to).unsteady.delay_us(now_us + queued_us);
+        due.push((at_us, Due::Step(Step::Reach(Flight { queued_us, delayed_us, ..flight }))));
     }
 
     fn reach(&mut self, now_us: Micros, flow: Flow, flight: Flight, due: &mut Vec<(Micros, Due)>) {

@@ -12,7 +12,7 @@ use tidewater_check::{Promise, Report};
 use tidewater_types::action::Operation;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
-use tidewater_types::{Action, Entry, GatewayId, HolderId, Key, Micros, REPLICAS, SenderId};
+use tidewater_types::{Action, Entry, GatewayId, HolderId, Key, Micros, REPLICAS, ReplicaId, SenderId};
 
 use super::Story;
 use super::recovery::{one_gateway_each, p99_us, trade};
@@ -29,7 +29,6 @@ const ORDERS_PER_MESSAGE: u64 = 20;
 const QUIET: [HolderId; 2] = [HolderId(3), HolderId(4)];
 const QUIET_WEIGHT: u32 = 5_000;
 const QUIET_PER_MS: u32 = 2;
-const CALM_PER_S: u64 = 80_000;
 const CALM_MS: u64 = 2_000;
 /// Latency must be calm again so soon after the offers fit. It is then measured for a second.
 const RECOVERY_MS: u64 = 2_000;
@@ -44,9 +43,18 @@ struct Conditions {
     congestion: Congestion,
     /// For each node, each way.
     link_bytes_per_s: Option<u64>,
+    /// The most by which the hosts of one replica in each region delay a packet, whatever the load.
+    unsteady_us: Micros,
+    /// Every host does that, and its programs and its disk also stand still for up to as long, a fifth of the time.
+    are_hosts_shared: bool,
+    /// TCP's windows are large as the burst begins.
+    has_stale_windows: bool,
+    /// A few makers send most, and so are heavy in the calm too.
+    is_skewed: bool,
     /// For each replica.
     disk_bytes_per_s: Option<u64>,
-    /// What the makers offer after the calm, in cost.
+    /// What the makers offer in the calm, and what they add in the burst, in cost.
+    calm_per_s: u64,
     burst_per_s: u64,
     burst_ms: u64,
     /// The machines carry the burst, so the makers must not be throttled.
@@ -61,12 +69,19 @@ const CLEAN: Conditions = Conditions {
     loss_between_two_regions_percent: 0.0,
     congestion: Congestion::Tolerant,
     link_bytes_per_s: None,
+    unsteady_us: 0,
+    are_hosts_shared: false,
+    has_stale_windows: false,
+    is_skewed: false,
     disk_bytes_per_s: None,
+    calm_per_s: 80_000,
     burst_per_s: 1_500_000,
     burst_ms: 200,
     is_served: true,
     leader_dies: false,
 };
+
+const AS_ON_REAL_KERNELS: Conditions = Conditions { has_stale_windows: true, is_skewed: true, ..CLEAN };
 
 /// What the checker follows the committed capacity down to, where the links or disks carry less than is offered.
 const CAPACITY_FLOOR: u32 = 20_000;
@@ -85,6 +100,7 @@ struct Run {
 
 struct Market<'a, 'b> {
     world: &'b mut World<'a>,
+    conditions: Conditions,
     traders: Traders,
     due: i64,
     makers: Vec<Ticket>,
@@ -99,7 +115,7 @@ impl Market<'_, '_> {
             self.due += per_s as i64 / 1_000;
             while self.due > 0 {
                 self.due -= ORDERS_PER_MESSAGE as i64;
-                let (now_us, sender) = (world.now_us(), SenderId(world.random.random_range(MAKERS)));
+                let (now_us, sender) = (world.now_us(), self.conditions.draw_maker(&mut world.random));
                 let (key, home) =
                     (world.clients.key(now_us, 0), GatewayId((sender.0 % REPLICAS as u32) as u16));
                 let order = |_| {
@@ -108,6 +124,9 @@ impl Market<'_, '_> {
                 };
                 let action = Action::CancelMany { orders: (0..ORDERS_PER_MESSAGE).map(order).collect() };
                 self.makers.push(world.clients.submit(now_us, Entry { sender, key, action }, Some(home), 0));
+            }
+            if self.conditions.are_hosts_shared {
+                steal_time(world, self.conditions.unsteady_us);
             }
             cancels.extend(trade(world, &mut self.traders, QUIET_PER_MS, 1));
             if ms % 50 == 0 {
@@ -129,7 +148,35 @@ fn restart_the_leader(world: &mut World) {
     }
 }
 
+/// Called in each millisecond.
+fn steal_time(world: &mut World, most_us: Micros) {
+    let now_us = world.now_us();
+    for replica in ReplicaId::all() {
+        for is_disk in [false, true] {
+            if !world.random.random_ratio(2 * MS as u32, 5 * most_us as u32) {
+                continue;
+            }
+            let span_us = world.random.random_range(0..=most_us);
+            for node in world.nodes.iter_mut().filter(|node| node.id.replica() == Some(replica)) {
+                if is_disk {
+                    node.slow_disk = (span_us, now_us + 2 * MS);
+                } else {
+                    node.paused_until_us = node.paused_until_us.max(now_us + span_us);
+                }
+            }
+        }
+    }
+}
+
 impl Conditions {
+    fn draw_maker(self, random: &mut Random) -> SenderId {
+        SenderId(match self.is_skewed {
+            // The first sends a sixth, as in the workload.
+            true => MAKERS.start + (MAKERS.len() as f64 * random.random::<f64>().powi(2)) as u32,
+            false => random.random_range(MAKERS),
+        })
+    }
+
     fn impose(self, world: &mut World, until_us: Micros) {
         let regions = world.scenario.layout.regions;
         let regions = Vec::from_iter(world.nodes.iter().map(|node| regions[node.site.index()]));
@@ -144,6 +191,11 @@ impl Conditions {
                 }
             }
             self.link_bytes_per_s.inspect(|&per_s| world.network.cap(from, per_s, until_us));
+            if self.unsteady_us > 0
+                && (self.are_hosts_shared || world.nodes[from].site.index().is_multiple_of(3))
+            {
+                world.network.unsteady(from, self.unsteady_us, until_us);
+            }
         }
         if let Some(per_s) = self.disk_bytes_per_s {
             world.volumes.iter_mut().for_each(|volume| volume.cap(per_s, until_us));
@@ -167,19 +219,24 @@ impl Conditions {
         self.impose(world, start_us + (CALM_MS + self.burst_ms + RECOVERY_MS + 1_500) * MS);
         story.measured.start = start_us;
         let traders = Traders::new(0, &scenario, &mut world.random);
-        let mut market = Market { world, traders, due: 0, makers: Vec::new(), most_queued_bytes: 0 };
+        let mut market =
+            Market { world, conditions: self, traders, due: 0, makers: Vec::new(), most_queued_bytes: 0 };
         // Connections open their windows.
-        market.offer(CALM_PER_S, 500);
-        let calm = market.offer(CALM_PER_S, CALM_MS - 700);
-        market.offer(CALM_PER_S, 200);
+        market.offer(self.calm_per_s, 500);
+        let calm = market.offer(self.calm_per_s, CALM_MS - 700);
+        market.offer(self.calm_per_s, 200);
+        if self.has_stale_windows {
+            market.world.network.open_windows();
+        }
         let first_ms = if self.leader_dies { self.burst_ms / 3 } else { self.burst_ms };
-        let mut burst = market.offer(CALM_PER_S + self.burst_per_s, first_ms);
+        let mut burst = market.offer(self.calm_per_s + self.burst_per_s, first_ms);
         if self.leader_dies {
             restart_the_leader(market.world);
         }
-        burst.extend(market.offer(CALM_PER_S + self.burst_per_s, self.burst_ms - first_ms));
-        let cancels = [calm, burst, market.offer(CALM_PER_S, RECOVERY_MS), market.offer(CALM_PER_S, 1_000)];
-        market.offer(CALM_PER_S, 500);
+        burst.extend(market.offer(self.calm_per_s + self.burst_per_s, self.burst_ms - first_ms));
+        let cancels =
+            [calm, burst, market.offer(self.calm_per_s, RECOVERY_MS), market.offer(self.calm_per_s, 1_000)];
+        market.offer(self.calm_per_s, 500);
         let Market { makers, most_queued_bytes, .. } = market;
         let written_bytes = story.world.network.written_between_sites_bytes - written_bytes;
         story.stop_trading();
@@ -205,6 +262,7 @@ impl Conditions {
     fn clean(self) -> Run {
         Self {
             seed: self.seed,
+            calm_per_s: self.calm_per_s,
             burst_per_s: self.burst_per_s,
             burst_ms: self.burst_ms,
             is_served: self.is_served,
@@ -292,6 +350,35 @@ fn a_loss_of_one_percent_is_hardly_felt() {
 }
 
 #[test]
+fn delays_that_no_queue_causes_hold_no_burst_back() {
+    let run = Conditions { unsteady_us: 25 * MS, ..CLEAN }.play();
+    assert!(run.outcome.failure.is_none(), "{}", run.outcome);
+}
+
+/// Any of the three kinds of delay could be taken for a queue: of packets, of programs and of syncs.
+#[test]
+fn hosts_that_others_share_hold_no_burst_back() {
+    let run = Conditions { unsteady_us: 25 * MS, are_hosts_shared: true, ..AS_ON_REAL_KERNELS }.play();
+    assert!(run.outcome.failure.is_none(), "{}", run.outcome);
+}
+
+#[test]
+fn a_burst_overfills_no_port_of_100_mbit_though_tcp_would_let_it() {
+    let run =
+        Conditions { link_bytes_per_s: Some(100 * MBIT), is_served: false, ..AS_ON_REAL_KERNELS }.play();
+    assert!(run.outcome.failure.is_none(), "{}", run.outcome);
+    assert!(run.p99s_us.iter().all(|&it| it < 60 * MS), "quiet cancels were slow");
+}
+
+/// The first figure of the capacity comes some time before the makers' first throttle.
+#[test]
+fn a_flood_does_not_go_round_the_heavy_queue_before_it_is_throttled() {
+    let capped = Conditions { link_bytes_per_s: Some(100 * MBIT), is_served: false, ..AS_ON_REAL_KERNELS };
+    let run = Conditions { burst_ms: 600, ..capped }.play();
+    assert!(run.p99s_us.iter().all(|&it| it < 150 * MS), "quiet cancels were slow");
+}
+
+#[test]
 fn a_loss_of_one_percent_with_reno_is_no_collapse() {
     Conditions { loss_percent: 1.0, congestion: Congestion::Reno, ..CLEAN }.assert_no_collapse();
 }
@@ -309,7 +396,8 @@ fn links_of_100_mbit_are_no_collapse() {
 #[test]
 fn packets_that_a_full_link_drops_bring_no_copies() {
     let capped = Conditions { link_bytes_per_s: Some(100 * MBIT), is_served: false, ..CLEAN };
-    let coverage = capped.play().outcome.coverage.0;
+    // The usual burst is slowed before it fills the link's buffer.
+    let coverage = Conditions { burst_per_s: 4_000_000, burst_ms: 100, ..capped }.play().outcome.coverage.0;
     assert!(coverage["packets lost"] > 0);
     assert_eq!(coverage.get("bytes copied").copied().unwrap_or(0), 0);
 }
@@ -317,6 +405,14 @@ fn packets_that_a_full_link_drops_bring_no_copies() {
 #[test]
 fn a_lasting_flood_on_links_of_100_mbit_is_no_collapse() {
     Conditions { link_bytes_per_s: Some(100 * MBIT), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
+}
+
+/// The calm load is already too much, so the end of the burst cannot bring the venue back (`journal/a-queue-or-a-busy-host.md`).
+#[test]
+#[should_panic(expected = "it collapsed")]
+fn known_issue_links_of_10_mbit_are_no_collapse() {
+    Conditions { link_bytes_per_s: Some(10 * MBIT), calm_per_s: 2_000, burst_per_s: 24_000, ..CLEAN }
+        .assert_no_collapse();
 }
 
 #[test]
@@ -331,10 +427,9 @@ fn a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_is_no_collapse(
         .assert_no_collapse();
 }
 
-/// Two workers keep long heavy queues, which lowers no capacity, and their gateways then send to far workers.
+/// Two workers keep long heavy queues, which must not send their gateways to far workers.
 #[test]
-#[should_panic(expected = "it collapsed")]
-fn known_issue_a_lasting_flood_with_reno_in_which_the_leader_dies_is_no_collapse() {
+fn a_lasting_flood_with_reno_in_which_the_leader_dies_is_no_collapse() {
     Conditions {
         loss_percent: 1.0,
         congestion: Congestion::Reno,
@@ -350,10 +445,9 @@ fn slow_disks_are_no_collapse() {
     Conditions { disk_bytes_per_s: Some(30_000_000), ..CLEAN }.assert_no_collapse();
 }
 
-/// The archive begins to write while the logs have the whole disk, and what is on its way then takes three times as long.
+/// The archive begins to write while the logs have the whole disk. What is on its way then takes twice as long.
 #[test]
-#[should_panic(expected = "it collapsed: quiet cancels were slow")]
-fn known_issue_the_archives_first_write_in_a_flood_on_slow_disks_is_no_collapse() {
+fn the_archives_first_write_in_a_flood_on_slow_disks_is_no_collapse() {
     Conditions { seed: 1, disk_bytes_per_s: Some(30_000_000), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
 }
 

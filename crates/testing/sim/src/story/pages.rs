@@ -25,18 +25,12 @@ const OF_THE_ACCOUNT: [Listing; 3] = [
 ];
 
 impl Story<'_> {
-    /// Tries so many `spans` of each listing. Nobody may trade meanwhile.
+    /// Tries so many `spans` of each listing. No client may trade meanwhile, but the venue can still add rows, as when it closes
+    /// a position. Only a block that is sealed after a read began may be missing from it.
     pub(super) fn check_pages(&mut self, spans: usize) -> Result<(), Failure> {
-        let mut trades =
-            [self.read(TRADES[0], Span::default())?, self.read(TRADES[1], Span::default())?].concat();
-        trades.sort_unstable();
-        if trades != self.world.witness.fills {
-            return Err(format!(
-                "the trades are {trades:?}, and the blocks have {:?}",
-                self.world.witness.fills
-            ));
-        }
+        self.check_trades()?;
         for listing in TRADES.into_iter().chain(OF_THE_ACCOUNT) {
+            let sealed = self.world.witness.newest.height;
             let all = self.read(listing, Span::default())?;
             let times = Vec::from_iter(all.iter().map(|it| self.world.witness.header_at(it.height).time));
             for _ in (0..spans).filter(|_| !all.is_empty()) {
@@ -47,19 +41,54 @@ impl Story<'_> {
                 });
                 let (newest_first, limit) = (random.random(), random.random_range(5..100));
                 let span = Span { since, until, after: None, newest_first, limit };
-                let is_within = |time| (since.unwrap_or(0)..until.unwrap_or(u64::MAX)).contains(time);
-                let rows = all.iter().zip(&times).filter(|(_, time)| is_within(*time));
-                let mut expected = Vec::from_iter(rows.map(|(&cursor, _)| cursor));
+                let mut read = self.read(listing, span)?;
                 if newest_first {
-                    expected.reverse();
+                    read.reverse();
                 }
-                let read = self.read(listing, span)?;
-                if read != expected {
+                let expected = self.within(&all, span);
+                if read == expected {
+                    continue;
+                }
+                let later = self.read(listing, Span::default())?;
+                let added = later.strip_prefix(&all[..]).unwrap_or_default();
+                let has_grown = added.first().is_some_and(|it| it.height > sealed);
+                if !(has_grown && read.starts_with(&expected) && self.within(&later, span).starts_with(&read))
+                {
                     return Err(format!("{:?} gave {read:?}, and not {expected:?}", listing(span)));
                 }
             }
         }
         Ok(())
+    }
+
+    /// The markets' trades must be the blocks' fills. They are read again if a block added some meanwhile.
+    fn check_trades(&mut self) -> Result<(), Failure> {
+        loop {
+            let before = self.world.witness.fills.len();
+            let mut trades =
+                [self.read(TRADES[0], Span::default())?, self.read(TRADES[1], Span::default())?].concat();
+            trades.sort_unstable();
+            if let Some(last) = trades.last() {
+                self.wait_for("the last trade's block", |world, _| {
+                    world.witness.newest.height >= last.height
+                })?;
+            }
+            let fills = &self.world.witness.fills;
+            if trades == *fills {
+                return Ok(());
+            }
+            let are_fills = trades.is_sorted_by(|a, b| a < b) && trades.iter().all(|it| fills.contains(it));
+            if !(are_fills && trades.starts_with(&fills[..before])) {
+                return Err(format!("the trades are {trades:?}, and the blocks have {fills:?}"));
+            }
+        }
+    }
+
+    /// Those of `rows` whose blocks are dated in `span`.
+    fn within(&self, rows: &[Cursor], span: Span) -> Vec<Cursor> {
+        let times = span.since.unwrap_or(0)..span.until.unwrap_or(u64::MAX);
+        let is_within = |row: &Cursor| times.contains(&self.world.witness.header_at(row.height).time);
+        rows.iter().copied().filter(is_within).collect()
     }
 
     /// The rows of every page of `span`.

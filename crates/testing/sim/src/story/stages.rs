@@ -11,6 +11,7 @@ use tidewater_types::{Action, Class, Entry, HolderId, Micros, NodeId, REPLICAS, 
 use super::Story;
 use super::recovery::{one_gateway_each, set_entry_us, trade};
 use crate::clients::Traders;
+use crate::scenario::{Scenario, Upgrade};
 use crate::world::World;
 use crate::{MS, Random};
 
@@ -23,9 +24,10 @@ struct Load {
     per_ms: u32,
     /// The cancels that a sender with a small share adds in [`HEAVY_MS`].
     heavy_per_ms: u32,
+    upgrade: Option<Upgrade>,
 }
 
-const CALM: Load = Load { per_ms: 2, heavy_per_ms: 0 };
+const CALM: Load = Load { per_ms: 2, heavy_per_ms: 0, upgrade: None };
 
 /// Each stage's sum of milliseconds and its samples, by class.
 type Totals = BTreeMap<(String, String), [f64; 2]>;
@@ -48,7 +50,7 @@ fn totals(world: &mut World) -> Totals {
 /// Each class's mean milliseconds in each stage. They must add up to within 5% of the clients' mean.
 fn measure(load: Load, plant: impl FnOnce(&mut World, Micros)) -> BTreeMap<(Class, String), f64> {
     let mut random = Random::seed_from_u64(0);
-    let scenario = crate::scenario::Scenario { capacity: 2_000_000, ..one_gateway_each(&mut random) };
+    let scenario = Scenario { capacity: 2_000_000, upgrade: load.upgrade, ..one_gateway_each(&mut random) };
     let mut story = Story::new(&scenario, random);
     story.found().unwrap();
     let weights = [3, 4].map(|it| Operation::SetWeight { holder: HolderId(it), weight: 5_000 });
@@ -117,10 +119,16 @@ fn assert_named(
 }
 
 #[test]
-fn only_a_take_waits_for_the_seal_and_only_orders_for_their_certificate() {
+fn only_a_take_waits_for_the_seal_and_nothing_for_its_certificate() {
     let means = measure(CALM, |_, _| {});
     let of_each = |stage: &str| CLASSES.map(|class| means[&(class, stage.to_owned())] > 2.0);
-    assert_eq!([of_each("seal"), of_each("certificate")], [[false, false, true], [false, true, true]]);
+    assert_eq!([of_each("seal"), of_each("certificate")], [[false, false, true], [false; 3]]);
+}
+
+#[test]
+fn under_rules_5_orders_wait_for_their_certificate() {
+    let means = measure(Load { upgrade: Some(Upgrade::Rolled), ..CALM }, |_, _| {});
+    assert_eq!(CLASSES.map(|class| means[&(class, "certificate".to_owned())] > 2.0), [false, true, true]);
 }
 
 #[test]

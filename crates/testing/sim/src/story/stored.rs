@@ -18,7 +18,7 @@ fn metrics(world: &mut World, name: &str) -> Vec<u64> {
 }
 
 impl Story<'_> {
-    /// Nobody may trade meanwhile.
+    /// No client may trade meanwhile.
     pub(super) fn check_stored_past(&mut self) -> Result<(), Failure> {
         if self.world.scenario.store.is_none() {
             return Ok(());

@@ -28,10 +28,12 @@ const QUIET: [HolderId; 2] = [HolderId(3), HolderId(4)];
 const QUIET_PER_MS: u32 = 2;
 /// The crowd goes on for this long, at a hundredth of its rate.
 const AFTERMATH_MS: u64 = 500;
+const SLUMP_AT_MS: u64 = 3_500;
 
 /// Rates are of cost.
 #[derive(Clone, Copy)]
 struct Flood {
+    seed: u64,
     ceiling_per_s: u32,
     speed_per_s: u32,
     workers_bytes_per_s: f64,
@@ -42,9 +44,12 @@ struct Flood {
     quiet_weight: u32,
     /// None of it may be throttled or late.
     is_served: bool,
+    /// From `SLUMP_AT_MS` on and for so many ms, the executors take so many times as long.
+    slump: (u64, f64),
 }
 
 const TENFOLD: Flood = Flood {
+    seed: 0,
     ceiling_per_s: 2_000_000,
     speed_per_s: 500_000,
     workers_bytes_per_s: f64::INFINITY,
@@ -53,6 +58,7 @@ const TENFOLD: Flood = Flood {
     action: cancel_many,
     quiet_weight: 5_000,
     is_served: false,
+    slump: (0, 1.0),
 };
 
 /// Returns the p99 of the quiet holders' cancels: in a calm second, and then in each second of the flood.
@@ -70,8 +76,9 @@ fn survive(flood: Flood) -> (Vec<Micros>, Report) {
 }
 
 fn record(flood: Flood) -> (Vec<Micros>, Outcome) {
-    let mut random = Random::seed_from_u64(0);
-    let scenario = Scenario { capacity: flood.ceiling_per_s, ..one_gateway_each(&mut random) };
+    let mut random = Random::seed_from_u64(flood.seed);
+    let scenario =
+        Scenario { seed: flood.seed, capacity: flood.ceiling_per_s, ..one_gateway_each(&mut random) };
     let mut story = Story::new(&scenario, random);
     story.found().unwrap();
     let crowd = CROWD.map(|place| Operation::Onboard { public_key: public_key(place), weight: 1 });
@@ -92,6 +99,9 @@ fn record(flood: Flood) -> (Vec<Micros>, Outcome) {
     let (mut cancels, mut due) = (vec![trade(world, traders, QUIET_PER_MS, 1_000)], 0);
     cancels.resize(1 + flood.span_ms.div_ceil(1_000) as usize, Vec::new());
     for ms in 0..flood.span_ms + AFTERMATH_MS {
+        let (slump_ms, slower) = flood.slump;
+        let slower = if (SLUMP_AT_MS..SLUMP_AT_MS + slump_ms).contains(&ms) { slower } else { 1.0 };
+        set_entry_us(world, REPLICAS, slower * 1e6 / f64::from(flood.speed_per_s));
         due += flood.offered_per_s as i64 / if ms < flood.span_ms { 1_000 } else { 100_000 };
         while due > 0 {
             let (now_us, sender) = (world.now_us(), SenderId(world.random.random_range(CROWD)));
@@ -152,18 +162,18 @@ fn assert_within(times: u64, p99s_us: &[Micros]) {
 
 #[test]
 fn of_cancels_is_shared_fairly_after_two_seconds() {
-    assert_within(5, &play(Flood { span_ms: 4_000, ..TENFOLD }));
+    assert_within(3, &play(Flood { span_ms: 4_000, ..TENFOLD }));
 }
 
 /// Each that is throttled is sent on as a pull, which is as long and far less work.
 #[test]
 fn of_mass_quotes_makes_nobody_late() {
-    assert_within(5, &play(Flood { action: mass_quote, ..TENFOLD }));
+    assert_within(3, &play(Flood { action: mass_quote, ..TENFOLD }));
 }
 
 #[test]
 fn of_grants_makes_nobody_late() {
-    assert_within(5, &play(Flood { action: grant, ..TENFOLD }));
+    assert_within(3, &play(Flood { action: grant, ..TENFOLD }));
 }
 
 /// Its floors add up to more than the executors run, and what keeps to a floor is light.
@@ -173,17 +183,26 @@ fn of_a_crowd_that_is_nearly_alone_makes_nobody_late() {
 }
 
 #[test]
-#[should_panic(expected = "quiet cancels were slow")]
-fn known_issue_quiet_cancels_take_at_most_twice_as_long_in_an_overloads_first_second() {
-    let p99s_us = play(TENFOLD);
-    assert!(p99s_us[1] <= 5 * p99s_us[0], "it has got worse: {p99s_us:?}");
-    assert_within(2, &p99s_us);
+fn quiet_cancels_take_at_most_twice_as_long_in_an_overloads_first_second() {
+    let runs = [0, 1, 2].map(|seed| play(Flood { seed, ..TENFOLD }));
+    runs.iter().for_each(|p99s_us| assert_within(2, p99s_us));
 }
 
 /// `workloads/big-burst.toml`, on executors that need half a second for it.
 #[test]
 fn a_burst_that_has_ended_before_its_backlog_throttles_nobody() {
     let (ceiling_per_s, speed_per_s) = (10_000_000, 2_000_000);
+    for seed in 0..2 {
+        let p99s_us =
+            play(Flood { seed, ceiling_per_s, speed_per_s, span_ms: 200, is_served: true, ..TENFOLD });
+        assert!(p99s_us[1] < 60_000, "quiet cancels were slow: {p99s_us:?}");
+    }
+}
+
+/// It takes all of three blocks, so the first must not be short.
+#[test]
+fn a_burst_of_three_long_blocks_makes_nobody_late() {
+    let (ceiling_per_s, speed_per_s) = (10_000_000, 1_650_000);
     play(Flood { ceiling_per_s, speed_per_s, span_ms: 200, is_served: true, ..TENFOLD });
 }
 
@@ -191,6 +210,22 @@ fn a_burst_that_has_ended_before_its_backlog_throttles_nobody() {
 #[test]
 fn a_flood_under_the_ceiling_makes_nobody_late() {
     play(Flood { speed_per_s: 150_000, offered_per_s: 600_000, ..TENFOLD });
+}
+
+/// `workloads/peak-hour.toml`, at half of its rate.
+const PEAK: Flood = Flood { offered_per_s: 400_000, span_ms: 6_000, ..TENFOLD };
+
+#[test]
+fn a_passing_slump_under_a_load_that_was_being_carried_throttles_nobody() {
+    play(Flood { slump: (600, 2.0), is_served: true, ..PEAK });
+}
+
+#[test]
+fn the_full_rate_is_back_within_two_seconds_of_a_deep_slump() {
+    let (_, report) = survive(Flood { slump: (1_500, 10.0), span_ms: 7_200, ..PEAK });
+    let last_s = report.timeline.iter().rfind(|it| it.refused > 0).expect("it was an overload").start_s;
+    // The flood begins after one second, so the slump ends after six.
+    assert!(last_s < 7.9, "copies were refused until {last_s} s");
 }
 
 /// Such a flood is not paced, and the capacity stays at 100,000 until half a second's work has queued.

@@ -44,7 +44,7 @@ impl Timings {
     }
 }
 
-fn continental(is_crowded: bool, seed: u64, random: &mut Random) -> Scenario {
+pub(super) fn continental(is_crowded: bool, seed: u64, random: &mut Random) -> Scenario {
     let mut scenario = Scenario {
         retention: Retention::default(),
         homes: ReplicaId::all().collect(),
@@ -91,11 +91,26 @@ pub fn time_beside_a_limper(limper: GatewayId, seed: u64) -> Result<[(u64, Micro
 /// syncs are uneven, and every primary has lately stalled, so that leaders get the longest patience.
 pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, Failure> {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = continental(is_crowded, seed, &mut random);
-    let mut story = Story::new(&scenario, random);
+    measure(&continental(is_crowded, seed, &mut random), random, blow, is_crowded)
+}
+
+/// The same on a host with the cores for a pace of 1 ms.
+pub fn time_with_spare_cores(blow: Option<Blow>, seed: u64) -> Result<Timings, Failure> {
+    let mut random = Random::seed_from_u64(seed);
+    let scenario = Scenario { spare_cores_ms: 1_000, ..continental(false, seed, &mut random) };
+    measure(&scenario, random, blow, false)
+}
+
+pub(super) fn measure(
+    scenario: &Scenario,
+    random: Random,
+    blow: Option<Blow>,
+    is_crowded: bool,
+) -> Result<Timings, Failure> {
+    let mut story = Story::new(scenario, random);
     story.world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
     story.found()?;
-    let mut traders = Traders::new(0, &scenario, &mut story.world.random);
+    let mut traders = Traders::new(0, scenario, &mut story.world.random);
     let fails_over = matches!(blow, Some(Blow::LoseARegion(..)));
     for primary in ReplicaId::all().filter(|_| is_crowded).map(NodeId::Primary) {
         story.send_steadily(&mut traders, fails_over, 2 * STALL_US)?;

@@ -293,8 +293,14 @@ impl<'a> World<'a> {
         }
         let (id, now) = (node.id, node.now(now_us));
         let Some(program) = &mut node.program else { return Ok(()) };
+        let last_poll_us = std::mem::replace(&mut node.polled_us, now.mono_us);
+        if let (Program::Gateway(gateway), true) = (&mut *program, self.scenario.gateways_time_their_input) {
+            gateway.set_input_read(last_poll_us, false);
+        }
         std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
         self.outbox.set_turn_us(self.efforts[index].turn_us);
+        let is_quick = (now_us / MS + 137 * index as u64) % 1_000 < self.scenario.spare_cores_ms;
+        self.outbox.set_quick_pace_us(is_quick.then_some(self.scenario.layout.pace_us / 2));
         let polled = program.machine().poll(now, &mut self.outbox);
         std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
         let due_us = match polled {
@@ -373,6 +379,11 @@ impl<'a> World<'a> {
         let jobs: Vec<_> = gateway.jobs().collect();
         let busy = !jobs.is_empty();
         jobs.into_iter().for_each(|job| gateway.handle_done(now, job.run()));
+        if self.scenario.gateways_time_their_input
+            && let Some(due_us) = gateway.set_output_written(now.mono_us)
+        {
+            self.poll_by(now_us + due_us.saturating_sub(now.mono_us).max(20), index);
+        }
         if busy {
             self.poll_by(now_us, index);
         }

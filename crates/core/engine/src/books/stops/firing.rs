@@ -43,7 +43,7 @@ impl Stops {
 
 impl Trading<'_> {
     /// Stops wait exactly as long as liquidations do. So makers have had time to fill the book, and stops still go first.
-    fn fires_in(&self, market: MarketId) -> bool {
+    pub(in crate::books) fn fires_in(&self, market: MarketId) -> bool {
         let market = &self.markets[market];
         self.controls.is_liquidating(self.now)
             && market.check_trading(self.now).is_ok()
@@ -173,10 +173,10 @@ impl Trading<'_> {
                 order.time_in_force = TimeInForce::ImmediateOrCancel;
             }
             let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
-            self.books.plan.is_barred = false;
+            (self.books.plan.is_barred, self.books.plan.is_over_budget) = (false, false);
             let incoming = Incoming { has_fired: true, ..Incoming::plain(name, &order) };
             let result = self.place(&incoming, (authority, Guesses::NONE), priority, Size(0));
-            is_held_back |= self.books.plan.is_barred;
+            is_held_back |= self.books.plan.is_barred || self.books.plan.is_over_budget;
             result
         });
 
@@ -193,6 +193,8 @@ impl Trading<'_> {
                 Rejection::Margin
                     | Rejection::OpenInterest
                     | Rejection::GrantLimit
+                    | Rejection::TotalValue
+                    | Rejection::LossLimit
                     | Rejection::StaleOracle
                     | Rejection::WouldNotReduce
             )

@@ -113,7 +113,7 @@ impl Trading<'_> {
                 let order = &self.books.orders[slot];
                 let newest = steps.get(steps.partition_point(|&(_, reached)| reached < place(order)));
                 newest
-                    .zip(self.books.stakes.slab[order.stake()].swept_by())
+                    .zip(self.books.order_groups.slab[order.order_group()].swept_by())
                     .is_some_and(|(step, killer)| killer <= step.0)
             };
             let passed: Vec<Slot> =

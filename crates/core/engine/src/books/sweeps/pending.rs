@@ -12,7 +12,7 @@ use tidewater_types::{SenderId, orders};
 
 use super::passing::Passed;
 use crate::books::order::Resting;
-use crate::books::stakes::StakeId;
+use crate::books::order_groups::OrderGroupId;
 use crate::books::ticks::{Cut, Priority};
 use crate::limits::CLEARING_MS;
 use crate::scope::Scope;
@@ -22,7 +22,7 @@ use crate::store::{FrozenSection, Reader, Section, Slot, Sum};
 pub struct Sweep {
     scope: Scope,
     pub(super) cause: Removal,
-    /// Stakes are not stored. A restore knows the dead by their priorities, which were given before this.
+    /// Order groups are not stored. A restore knows the dead by their priorities, which were given before this.
     cut: Cut,
     /// The orders that it killed, and that have yet to be cleared.
     pub(super) pending: u32,
@@ -33,11 +33,11 @@ pub struct Sweep {
 /// What is left of one sweep's dead. Some may have been cleared out of turn, and their slots used again.
 #[derive(Default)]
 pub struct Remains {
-    pub stakes: VecDeque<(StakeId, Slot)>,
+    pub order_groups: VecDeque<(OrderGroupId, Slot)>,
     pub is_sorted: bool,
-    /// Those of the stakes that have been taken from the front.
+    /// Those of the order groups that have been taken from the front.
     pub orders: VecDeque<Slot>,
-    /// Those of a basket among them, whose turns come after that of the next stake.
+    /// Those of a basket among them, whose turns come after that of the next order group.
     pub later: Vec<Slot>,
 }
 
@@ -137,19 +137,19 @@ impl Sweeps {
         number
     }
 
-    pub(super) fn add_stake(&mut self, number: u64, id: StakeId, slot: Slot) {
+    pub(super) fn add_order_group(&mut self, number: u64, id: OrderGroupId, slot: Slot) {
         let place = self.place(number);
-        self.remains[place].stakes.push_back((id, slot));
+        self.remains[place].order_groups.push_back((id, slot));
     }
 
-    /// Counts one of its dead as cleared, and returns its cause.
+    /// Counts so many of its dead as cleared, and returns its cause.
     #[inline]
-    pub(super) fn clear_one(&mut self, number: u64) -> Removal {
+    pub(super) fn count_cleared(&mut self, number: u64, orders: u32) -> Removal {
         let place = self.place(number);
         let sweep = &mut self.all[place];
-        sweep.pending -= 1;
-        self.by_scope.get_mut(&sweep.scope).expect("it has not ended").1 -= 1;
-        self.dead -= 1;
+        sweep.pending -= orders;
+        self.by_scope.get_mut(&sweep.scope).expect("it has not ended").1 -= orders;
+        self.dead -= orders as usize;
         sweep.cause
     }
 

@@ -208,6 +208,12 @@ impl RiskPass<'_> {
         shares: Vec<(AccountId, u64)>,
         price: ForcedPrice,
     ) {
+        let market = self.accounts.positions()[part.slot].market;
+        for &(other, _) in &shares {
+            self.accounts.prefetch_position(other, market, 0);
+            self.accounts.prefetch_account(other);
+        }
+        shares.iter().for_each(|&(other, _)| self.accounts.prefetch_position(other, market, 1));
         for (other, share) in shares {
             self.deleverage_all(
                 turn,

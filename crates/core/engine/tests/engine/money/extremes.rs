@@ -30,7 +30,7 @@ const MARKETS: u16 = 3;
 const ACCOUNTS: u32 = 6;
 const OWNERS: u32 = 4;
 
-fn twin<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
+fn transcode<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
     T::try_from_slice(&codec::encode(value)).unwrap()
 }
 
@@ -52,7 +52,7 @@ struct Trial {
 
 impl Trial {
     fn new(seed: u64) -> Self {
-        let old = (seed % 2 == 1).then(|| v3::Engine::new(&twin(&genesis())));
+        let old = (seed % 2 == 1).then(|| v3::Engine::new(&transcode(&genesis())));
         let (rng, engine) = (Xoshiro256PlusPlus::seed_from_u64(seed), Engine::new(&genesis()));
         let mut it = Self {
             rng,
@@ -97,7 +97,7 @@ impl Trial {
         let routed = Routed::new(GatewayId(0), Stamp::at(self.now), entry);
         if let Some(old) = &mut self.old {
             old.advance(self.now);
-            old.apply(&[twin(&routed)], &mut |_, _| {});
+            old.apply(&[transcode(&routed)], &mut |_, _| {});
         } else {
             self.engine.advance(self.now);
             self.engine.apply(&[routed], &mut |_, _| {});
@@ -128,7 +128,7 @@ impl Trial {
         self.send(SenderId::ORACLE, Action::Prices(prices.collect()));
         let seal = Seal { draw: self.rng.random(), ..Venue::SEAL };
         if let Some(old) = &mut self.old {
-            old.seal(twin(&seal), &mut |_, _| {});
+            old.seal(transcode(&seal), &mut |_, _| {});
             self.engine = crate::venue::imported(old, self.now);
         } else {
             self.engine.seal(seal, &mut |_, _| {});

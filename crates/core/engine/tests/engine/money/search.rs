@@ -3,6 +3,7 @@
 //! Markets jump together and rebound, through halts, stale prices, stops, funding, delistings and budgets that a
 //! few accounts use up. One more never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
 
+mod budgets;
 mod leverage;
 mod marks;
 mod paths;
@@ -43,6 +44,8 @@ struct Search {
     /// How many markets move. The next never does.
     moving: u16,
     gang: Vec<Trader>,
+    /// Each sends its account's orders.
+    agents: BTreeMap<AccountId, budgets::Agent>,
     outsider: Trader,
     saver: Trader,
     /// Whether the outsider also trades in the markets that move, where the gang can win from it fairly.
@@ -110,6 +113,7 @@ impl Search {
             watch,
             moving,
             gang,
+            agents: BTreeMap::new(),
             outsider,
             saver,
             is_exposed,
@@ -144,6 +148,7 @@ impl Search {
             self.venue.send(oracle, Action::Prices(prices.collect()));
         }
         let mut records = self.venue.seal();
+        budgets::name_closings(&mut records);
         (self.plant)(&mut records);
         for change in changes(&records) {
             match change.cause {
@@ -166,6 +171,7 @@ impl Search {
             self.restore();
         }
         self.watch.follow(&self.venue.engine, &records)?;
+        self.check_agents(&records)?;
         self.check_savings()?;
         self.check_marks()?;
         if self.plays_withdrawals {
@@ -212,7 +218,8 @@ impl Search {
         let side = if lots > 0 { Side::Buy } else { Side::Sell };
         let reduce_only = lots * self.watch.held(trader.1, market) < 0 && self.rng.random();
         let plain = order(trader.1, side, lots.unsigned_abs().min(u32::MAX.into()) as u32, price);
-        self.venue.send(trader.0, Action::Place(Order { market, time_in_force: kind, reduce_only, ..plain }));
+        let sender = self.agents.get(&trader.1).map_or(trader.0, |agent| agent.sender);
+        self.venue.send(sender, Action::Place(Order { market, time_in_force: kind, reduce_only, ..plain }));
     }
 
     fn quote(&mut self) {
@@ -242,6 +249,9 @@ impl Search {
 
     fn cancel_all(&mut self, trader: Trader) {
         self.venue.send(trader.0, Action::CancelAll { account: None, market: None, agent: None });
+        if let Some(agent) = self.agents.get(&trader.1) {
+            self.venue.send(agent.sender, Action::CancelAll { account: None, market: None, agent: None });
+        }
     }
 
     fn free(&self, trader: Trader) -> i128 {

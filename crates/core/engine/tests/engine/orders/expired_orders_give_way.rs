@@ -24,9 +24,11 @@ fn orders_that_have_expired_keep_nobody_from_the_live_ones_or_from_resting() {
             venue.run(cat.0, Action::Place(Order { time_in_force, ..order(cat.1, Side::Buy, 1, cents) })),
             Effect::Placed { market: A, filled: Size(filled), resting: Size(1 - filled) }
         );
-        let mut twin = restored(&venue.engine.snapshot());
+        let mut replica = restored(&venue.engine.snapshot());
         for _ in 0..2 {
-            assert!(twin.seal(Venue::SEAL, &mut |_, _| {}) == venue.engine.seal(Venue::SEAL, &mut |_, _| {}));
+            assert!(
+                replica.seal(Venue::SEAL, &mut |_, _| {}) == venue.engine.seal(Venue::SEAL, &mut |_, _| {})
+            );
         }
         assert_eq!(venue.engine.resting_orders(), 2 - filled as usize);
     }

@@ -5,7 +5,7 @@ use tidewater_types::action::Operation;
 use tidewater_types::balance::Cause;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Record, Removal};
-use tidewater_types::orders::LimitedGrant;
+use tidewater_types::grants::Delegation;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -143,29 +143,17 @@ impl Exchange {
             let key = Key(u128::from_be_bytes(key.0).saturating_add(1).to_be_bytes());
             return self.act(&Entry { sender: self.owner(account)?, key, ..entry.clone() }, concerned);
         }
-        if let Action::GrantWithin(grant) = &entry.action {
-            let LimitedGrant { account, agent, markets, expires, limits } = (**grant).clone();
-            let is_negative = |value: Option<Money>| value.is_some_and(|value| value.0 < 0);
-            // It is refused where an expiry in the past is.
-            let is_refused = is_negative(limits.max_order_value) || is_negative(limits.max_position_value);
-            let action = Action::Grant {
-                account,
-                agent,
-                markets,
-                expires: if is_refused { Some(0) } else { expires },
-            };
-            self.act(&Entry { sender, key, action }, concerned)?;
-            self.limits.insert((account, agent), limits);
-            return Ok(Effect::Done);
-        }
-        if let Action::Grant { account, .. }
-        | Action::Revoke { account, .. }
-        | Action::Withdraw { account, .. } = entry.action
-        {
+        let grant = entry.action.delegation();
+        let pair = grant.as_ref().map(|it| (it.account, it.agent));
+        let pair =
+            if let Action::Revoke { account, agent } = entry.action { Some((account, agent)) } else { pair };
+        let withdrawn =
+            if let Action::Withdraw { account, .. } = entry.action { Some(account) } else { None };
+        if let Some(account) = withdrawn.or(pair.map(|it| it.0)) {
             *concerned = Some(account);
             ensure(self.owner(account)? == sender, NotAuthorised)?;
         }
-        if let Action::Grant { agent, .. } | Action::Revoke { agent, .. } = entry.action {
+        if let Some((_, agent)) = pair {
             self.check_sender(agent)?;
             ensure(agent != sender, OutOfRange)?;
         }
@@ -205,9 +193,25 @@ impl Exchange {
                 }
             }
             Action::ClientDeadMan(it) => self.set_switch((sender, it.0.client), key, it.0.at)?,
-            Action::Grant { account, agent, mut markets, expires } => {
+            Action::LiftBreach(it) => {
+                *concerned = Some(it.0.account);
+                self.lift(sender, it.0)?;
+            }
+            Action::ClosePositions(it) => {
+                *concerned = Some(it.0.account);
+                self.close_positions(sender, &it.0)?;
+            }
+            Action::RevokeAndClose(it) => {
+                *concerned = Some(it.0.account);
+                return self.dismiss(entry, it.0);
+            }
+            _ if let Some(grant) = grant => {
+                let Delegation { account, agent, mut markets, expires, limits, budget, .. } = grant.clone();
                 markets.iter().try_for_each(|&market| self.check_market(market))?;
                 ensure(expires.unwrap_or(u64::MAX) >= self.now, OutOfRange)?;
+                let values = [limits.max_order_value, limits.max_position_value, budget.max_total_value];
+                ensure(values.iter().flatten().all(|it| it.0 >= 0), OutOfRange)?;
+                ensure(budget.loss.is_none_or(|it| it.max_loss.0 > 0), OutOfRange)?;
                 let latest = self.latest_delegation.entry((account, agent)).or_default();
                 ensure(*latest <= key, Superseded)?;
                 *latest = key;
@@ -220,7 +224,8 @@ impl Exchange {
                         (order.account, name.sender, order.market) == (account, agent, left_out)
                     });
                 }
-                self.limits.remove(&(account, agent));
+                self.set_budget(&grant);
+                self.limits.insert((account, agent), limits);
                 self.supervisors.remove(&(account, agent));
                 self.grants.insert((account, agent), (markets, expires));
             }

@@ -187,6 +187,13 @@ impl Exchange {
         self.check_listed(market)?;
         ensure(leverage != Some(0) && leverage <= Some(self.market(market).spec.max_leverage), BadLeverage)?;
         let (old, holder) = (self.choice(account, market), self.holder(account, market));
+        if let Err(rejection) = self.check_may_set_leverage((account, entry.sender)) {
+            let most = self.market(market).spec.max_leverage;
+            return ensure(
+                (old.0.unwrap_or(most).min(most), old.1) == (leverage.unwrap_or(most), isolated),
+                rejection,
+            );
+        }
         // A key from the future overtakes nothing.
         let newest =
             if old.2.created() > self.now.saturating_add(1_000) { entry.key } else { entry.key.max(old.2) };
@@ -216,6 +223,7 @@ impl Exchange {
     pub fn move_margin(&mut self, sender: SenderId, it: MarginMove) -> Result<(), Rejection> {
         let MarginMove { account, market, amount: Money(amount) } = it;
         self.check_chooser(sender, account, market)?;
+        self.check_unbreached((account, sender))?;
         self.check_open()?;
         let holder = self.holder(account, market);
         ensure(holder != account && self.size(holder, market) != 0, NotIsolated)?;

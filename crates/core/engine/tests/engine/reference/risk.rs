@@ -260,6 +260,9 @@ impl Exchange {
 
     pub fn credit(&mut self, account: AccountId, amount: i128, cause: Cause) {
         self.account_mut(account).balance += amount;
+        if let Cause::Deposit | Cause::Withdrawal { .. } | Cause::Transfer { .. } = cause {
+            *self.budgets.paid_in.entry(account).or_default() += amount;
+        }
         let is_fill = matches!(cause, Cause::Fill { .. });
         if amount != 0 || is_fill {
             let (amount, balance) = (Money(amount), Money(self.whole_balance(parent(account))));
@@ -483,6 +486,7 @@ impl Exchange {
             limit,
             size,
             self_trade,
+            is_liquidation: true,
             removes_winners,
             only_closes: false,
         });

@@ -36,7 +36,7 @@ fn position(order: &Order) -> (AccountId, MarketId) {
 }
 
 pub fn only_cuts_risk(cause: Removal) -> bool {
-    [Removal::DeadMan, Removal::Protection, Removal::Liquidation].contains(&cause)
+    [Removal::DeadMan, Removal::Protection, Removal::Liquidation, Removal::BREACH].contains(&cause)
 }
 
 impl Waiting {
@@ -114,6 +114,12 @@ impl Exchange {
 
     fn fires_in(&self, market: MarketId) -> bool {
         self.liquidates_in(market) && !self.market(market).delisted
+    }
+
+    pub fn may_fire(&self, order: &Order) -> bool {
+        let market = self.market(order.market);
+        let is_losers = order.reduce_only && market.moved() * direction(order.side) > 0;
+        self.fires_in(order.market) && (!market.is_unsettled || is_losers)
     }
 
     /// `behind` are the stops that await it.
@@ -270,7 +276,7 @@ impl Exchange {
                 && self.afforded(&order, mark + sign * ticks) == mark + sign * ticks
                 && !matches!(
                     self.clone().place(name, Order { price: price(ticks), ..order }),
-                    Err(Margin | GrantLimit | StaleOracle)
+                    Err(Margin | GrantLimit | TotalValue | StaleOracle)
                 )
         };
         price((0..32).rev().fold(most.min(0), |ticks, bit| {
@@ -420,7 +426,7 @@ impl Reference {
             if !stop.order.reduce_only
                 && may_lack_share
                 && !fired.contains(&stop.name)
-                && self.may_fire(&stop)
+                && self.exchange.may_fire(&stop.order)
             {
                 self.exchange.stage(stop.name, Stage::PausedUntil(now.saturating_add(100)));
             } else {
@@ -447,14 +453,8 @@ impl Reference {
         }
     }
 
-    fn may_fire(&self, Waiting { order, .. }: &Waiting) -> bool {
-        let market = self.exchange.market(order.market);
-        let is_losers = order.reduce_only && market.moved() * direction(order.side) > 0;
-        self.exchange.fires_in(order.market) && (!market.is_unsettled || is_losers)
-    }
-
     fn give_turn(&mut self, stop: Waiting) {
-        if self.may_fire(&stop) {
+        if self.exchange.may_fire(&stop.order) {
             self.fire(stop);
         } else if self.exchange.fires_in(stop.order.market) {
             self.exchange.stage(stop.name, Stage::PausedUntil(self.exchange.now.saturating_add(1)));
@@ -506,7 +506,7 @@ impl Reference {
             Effect::Placed { filled, .. } => (filled.0, is_market || is_piece || exchange.was_barred),
             _ => (
                 0,
-                [Margin, OpenInterest, GrantLimit, StaleOracle, WouldNotReduce]
+                [Margin, OpenInterest, GrantLimit, TotalValue, LossLimit, StaleOracle, WouldNotReduce]
                     .map(Effect::Rejected)
                     .contains(&effect),
             ),

@@ -26,6 +26,7 @@ pub struct Take {
     pub limit: i128,
     pub size: i128,
     pub self_trade: SelfTrade,
+    pub is_liquidation: bool,
     pub removes_winners: bool,
     pub only_closes: bool,
 }
@@ -36,6 +37,8 @@ pub enum Ending {
     Cut,
     /// By a fill that would change a winner's position, after so many other orders.
     Barred(u32),
+    /// By its sender's loss limit.
+    OverBudget,
 }
 
 impl Open {
@@ -106,24 +109,31 @@ impl Exchange {
         Ok(limit)
     }
 
-    pub fn check_grant(&self, sender: SenderId, order: &Order, limit: i128) -> Result<(), Rejection> {
-        let (&Order { account, market, side, .. }, size) = (order, i128::from(order.size.0));
-        let (mark, sign) = (self.market(market).mark, direction(side));
-        let against = -sign * self.size(self.holder(account, market), market);
-        let limits = self.limits.get(&(account, sender)).copied().unwrap_or_default();
-        let fits = |lots: i128, most: Option<Money>| {
-            lots * self.market(market).lot() <= most.map_or(i128::MAX, |most| most.0)
-        };
-        let reached = self.open_size(account, market, side) + size - against;
-        ensure(fits(size, limits.max_order_value), GrantLimit)?;
+    /// The position on the order's side, if it filled with all others there.
+    pub fn reached(&self, order @ &Order { account, market, side, .. }: &Order) -> i128 {
+        let against = -direction(side) * self.size(self.holder(account, market), market);
+        let reached = self.open_size(account, market, side) + i128::from(order.size.0) - against;
         let is_opening = |it: &&Open| {
             (it.order.account, it.order.market, it.order.side) == (account, market, side)
                 && !it.order.reduce_only
         };
         let opening: i128 =
             self.open.iter().filter(is_opening).map(|open| i128::from(open.order.size.0)).sum();
-        let reached = if order.reduce_only { reached.min(opening - against.min(0)) } else { reached };
-        ensure(fits(reached, limits.max_position_value), GrantLimit)?;
+        if order.reduce_only { reached.min(opening - against.min(0)) } else { reached }
+    }
+
+    pub fn check_grant(&self, sender: SenderId, order: &Order, limit: i128) -> Result<(), Rejection> {
+        let (&Order { account, market, side, .. }, size) = (order, i128::from(order.size.0));
+        let (mark, sign) = (self.market(market).mark, direction(side));
+        if !order.reduce_only {
+            self.check_unbreached((account, sender))?;
+        }
+        let limits = self.limits.get(&(account, sender)).copied().unwrap_or_default();
+        let fits = |lots: i128, most: Option<Money>| {
+            lots * self.market(market).lot() <= most.map_or(i128::MAX, |most| most.0)
+        };
+        ensure(fits(size, limits.max_order_value), GrantLimit)?;
+        ensure(fits(self.reached(order), limits.max_position_value), GrantLimit)?;
         ensure(
             sign * (limit - mark) * 10_000 <= mark * i128::from(limits.max_distance_bps.unwrap_or(u16::MAX)),
             GrantLimit,
@@ -151,6 +161,7 @@ impl Exchange {
         order.size = Size(size as u32);
 
         self.check_grant(name.sender, &order, limit)?;
+        self.check_total(name.sender, &order)?;
 
         self.check_margin(order, limit)?;
 
@@ -163,6 +174,7 @@ impl Exchange {
             limit,
             size,
             self_trade,
+            is_liquidation: false,
             removes_winners: false,
             only_closes,
         };
@@ -193,6 +205,10 @@ impl Exchange {
         if self.next_match(&take).is_some() || time_in_force == FillOrKill {
             let mut trial = self.clone();
             let (filled, ending) = trial.take_within(&take, paid_for);
+            ensure(
+                ending != Some(Ending::OverBudget) || filled > 0 && time_in_force != FillOrKill,
+                LossLimit,
+            )?;
             let shortfall = if ending == Some(Ending::Cut) { Overloaded } else { CannotFill };
             ensure(filled == size || time_in_force != FillOrKill, shortfall)?;
             let (open, terms) = (trial.open_interest(market), self.market(market));
@@ -207,7 +223,7 @@ impl Exchange {
         }
         let (filled, ending) = self.take_within(&take, paid_for);
         assert_eq!(ending == Some(Ending::Cut), self.cut_at.contains_key(&name), "{name:?}");
-        self.was_barred = matches!(ending, Some(Ending::Barred(_)));
+        self.was_barred = matches!(ending, Some(Ending::Barred(_) | Ending::OverBudget));
         self.follow_trades();
         let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && ending.is_none();
         order.size = Size(if rests { (size - filled) as u32 } else { 0 });
@@ -239,7 +255,7 @@ impl Exchange {
 
     fn is_own(&self, take: &Take, account: AccountId) -> bool {
         let owner = self.account(account).owner;
-        let is_as_one = take.name.is_some() && self.as_one.get(&owner).is_some_and(|it| it.1);
+        let is_as_one = !take.is_liquidation && self.as_one.get(&owner).is_some_and(|it| it.1);
         account == take.account || is_as_one && self.owner(take.account) == Ok(owner)
     }
 
@@ -274,7 +290,27 @@ impl Exchange {
                 self.drop_order(at, Removal::Margin);
                 continue;
             }
-            let mut size = (take.size - filled).min(order.size.0.into());
+            let spec = &self.market(take.market).spec;
+            let own = |it| self.rates_of(it);
+            let mut rates =
+                if take.is_liquidation { [0; 2] } else { [spec.maker_fee_ppm, spec.taker_fee_ppm] };
+            own(order.account).inspect(|it| rates[0] = rates[0].min(it.maker_fee_ppm));
+            own(take.account).inspect(|it| rates[1] = rates[1].min(it.taker_fee_ppm));
+            rates[0] = rates[0].max(-rates[1]);
+            let allowance = |account, sender, side, ppm| {
+                self.allowance((account, sender), (take.market, side), order.price, ppm)
+            };
+            let for_taker =
+                take.name.map_or(i128::MAX, |it| allowance(take.account, it.sender, take.side, rates[1]));
+            let for_maker = allowance(order.account, name.sender, order.side, rates[0]);
+            if for_taker == 0 {
+                return (filled, Some(Ending::OverBudget));
+            }
+            if for_maker == 0 {
+                self.drop_order(at, Removal::BREACH);
+                continue;
+            }
+            let mut size = (take.size - filled).min(order.size.0.into()).min(for_taker).min(for_maker);
             if order.reduce_only {
                 size = size.min(
                     -direction(order.side) * self.size(self.holder(order.account, take.market), take.market),
@@ -284,22 +320,20 @@ impl Exchange {
                 self.drop_order(at, Removal::ReduceOnly);
                 continue;
             }
-            let spec = &self.market(take.market).spec;
             let fee = |ppm| Money(self.fee(take.market, order.price.0.into(), size, ppm));
-            let own = |it| self.rates_of(it);
-            let mut rates = take.name.map_or([0; 2], |_| [spec.maker_fee_ppm, spec.taker_fee_ppm]);
-            own(order.account).inspect(|it| rates[0] = rates[0].min(it.maker_fee_ppm));
-            own(take.account).inspect(|it| rates[1] = rates[1].min(it.taker_fee_ppm));
             let fill = Fill {
                 market: take.market,
                 price: order.price,
                 size: Size(size as u32),
                 taker_side: take.side,
-                maker: Party { account: order.account, order: Some(name), fee: fee(rates[0].max(-rates[1])) },
+                maker: Party { account: order.account, order: Some(name), fee: fee(rates[0]) },
                 taker: Party { account: take.account, order: take.name, fee: fee(rates[1]) },
             };
             let before = self.clone();
-            self.fill(fill, [FillKind::Trade, take.name.map_or(FillKind::Liquidation, |_| FillKind::Trade)]);
+            self.fill(
+                fill,
+                [FillKind::Trade, if take.is_liquidation { FillKind::Liquidation } else { FillKind::Trade }],
+            );
             if !self.was_safe(&before, &fill) {
                 *self = before;
                 self.drop_order(at, Removal::Margin);
@@ -321,6 +355,10 @@ impl Exchange {
                 && self.size(self.holder(order.account, take.market), take.market) == 0
             {
                 self.drop_order(at, Removal::ReduceOnly);
+            } else if filled < take.size && size == for_taker {
+                return (filled, Some(Ending::OverBudget));
+            } else if filled < take.size {
+                self.drop_order(at, Removal::BREACH);
             }
         }
         (filled, None)

@@ -73,6 +73,7 @@ impl Reference {
                 ));
             }
         }
+        answers.extend(exchange.answers_on_grants(asker, Height(self.height)));
         answers
     }
 

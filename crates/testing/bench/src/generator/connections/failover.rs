@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use tidewater_check::history::CopyId;
-use tidewater_policy::failover::{Line as Role, Pair, Pong, Probation, Step, Unanswered};
+use tidewater_policy::failover::{Line as Role, Pair, Pong, Step, Unanswered};
 use tidewater_types::Micros;
 use tidewater_types::client::Request;
 
@@ -27,15 +27,11 @@ pub(super) struct Failovers {
 
 struct Failover {
     pair: Pair,
-    /// The workload's own line, and then its standby.
-    own: [u32; 2],
-    /// The same two, as the pair's first and second.
+    /// The workload's own line and its standby, as the pair's first and second.
     lines: [u32; 2],
     unanswered: Unanswered<CopyId>,
     /// For the first and the second: a pong that is crossing the distance between regions.
     pongs: [Option<(Micros, Pong)>; 2],
-    /// Of the workload's own gateway.
-    probation: Probation,
     wake_us: Micros,
 }
 
@@ -48,6 +44,11 @@ impl Failovers {
     #[inline]
     pub fn led_by(&mut self, index: u32, line: &Line) -> Option<u32> {
         line.failover.filter(|&number| self.all[number as usize].lines[0] == index)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, number: u32) {
+        tidewater_types::cache::prefetch_all(&self.all[number as usize]);
     }
 
     #[inline]
@@ -103,11 +104,9 @@ impl Connections {
             }
             self.failovers.all.push(Failover {
                 pair,
-                own,
                 lines: own,
                 unanswered: Unanswered::default(),
                 pongs: [None; 2],
-                probation: Probation::default(),
                 wake_us: Micros::MAX,
             });
             self.failovers.wake(number, now_us + offset_us);
@@ -164,10 +163,7 @@ impl Connections {
                 }
                 Some(Step::Leave(role, _)) => {
                     let line = failover.lines[role as usize];
-                    if line == failover.own[0] {
-                        failover.probation.begin(now_us);
-                        self.lines[line as usize].redial_us = failover.probation.until_us();
-                    }
+                    self.lines[line as usize].shuns_gateway = true;
                     self.close(line, Connection::Left);
                 }
                 Some(Step::Swap) => failover.swap(),
@@ -227,7 +223,7 @@ impl Connections {
         let line = self.line(index);
         let Some(number) = line.failover else { return };
         // A sender that only lost its connection goes straight back to its own gateway.
-        let is_back_home = line.standby.is_some() && line.gateway == line.home && line.redial_us == 0;
+        let is_back_home = line.standby.is_some() && line.gateway == line.home;
         let lines = self.failovers.all[number as usize].lines;
         let other = lines[usize::from(lines[0] == index)];
         let other_is_up = self.is_up(other);

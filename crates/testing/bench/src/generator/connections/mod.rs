@@ -13,7 +13,7 @@ use mio::{Interest, Token};
 use tidewater_check::history::{ConnectionId, Event, Recorder, Sent};
 use tidewater_net::{Poller, Readiness};
 use tidewater_types::client::Reply;
-use tidewater_types::{GatewayId, Micros};
+use tidewater_types::{GatewayId, Micros, cache};
 
 use self::failover::Failovers;
 use super::Progress;
@@ -142,10 +142,20 @@ impl Connections {
         while let Ok((line, gateway, link)) = self.connected.1.try_recv() {
             self.adopt(line, gateway, link)?;
         }
-        for line in std::mem::take(&mut self.to_write) {
+        let lines = std::mem::take(&mut self.to_write);
+        for (place, &line) in lines.iter().enumerate() {
+            lines.get(place + 1).inspect(|&&next| self.prefetch(next));
             self.write_line(line);
         }
         Ok(())
+    }
+
+    /// A quiet line has left the cache since its last use. It loads during the system call of the one before it.
+    #[inline]
+    fn prefetch(&self, index: u32) {
+        let line = self.line(index);
+        line.session.iter().for_each(|session| session.link.stream.prefetch());
+        line.failover.inspect(|&number| self.failovers.prefetch(number));
     }
 
     pub fn next_timer_us(&self) -> Micros {
@@ -183,6 +193,8 @@ impl Connections {
     /// Reads ready sockets in turn, at least one, until none is left or `deadline_us`.
     pub fn read(&mut self, deadline_us: Micros) -> Result<()> {
         while let Some(line) = self.to_read.pop_front() {
+            self.to_read.get(1).inspect(|&&later| cache::prefetch_all(self.line(later)));
+            self.to_read.front().inspect(|&&next| self.prefetch(next));
             if self.read_line(line)? >= deadline_us {
                 break;
             }
@@ -258,17 +270,15 @@ impl Connections {
     }
 
     fn connect(&mut self, index: u32) {
-        let turned_away = std::mem::take(&mut self.lines[index as usize].turned_away);
+        let shuns_gateway = std::mem::take(&mut self.lines[index as usize].shuns_gateway);
         let line = self.line(index);
         let carrier = Some(self.carrier(index)).filter(|&carrier| carrier != index);
         let partners = carrier.or(line.partner).map(|partner| self.line(partner).gateway);
-        let pause = clock::until(line.redial_us);
-        let shunned = turned_away.then_some(line.gateway).or(partners);
+        let shunned = [partners, shuns_gateway.then_some(line.gateway)];
         let connecting =
             self.gateways.clone().connect(line.route.clone(), line.home, shunned, self.measuring);
         let (connected, wake) = (self.connected.0.clone(), self.poller.waker());
         self.gateways.dialling.spawn(async move {
-            tokio::time::sleep(pause).await;
             let (gateway, link) = connecting.await;
             if connected.send((index, gateway, link)).is_ok() {
                 wake();
@@ -286,7 +296,6 @@ impl Connections {
         self.connections.push(Connection::Open);
         self.lines_up += 1;
         self.failover_line_opened(index, now_us);
-        self.lines[index as usize].redial_us = 0;
         self.must_write(index);
         Ok(())
     }

@@ -124,7 +124,7 @@ impl Connections {
                 Reply::Pong { .. } | Reply::Ailing { .. } => {}
                 Reply::Goodbye { reason } => {
                     open = false;
-                    line.turned_away = reason.starts_with("busy:");
+                    line.shuns_gateway = reason.starts_with("busy:");
                     // A copy may have crossed the goodbye of a gateway that is stopping. The SDKs send it again.
                     if reason.starts_with("unavailable:") {
                         end = Connection::Left;

@@ -52,6 +52,7 @@ impl Orders<'_> {
                 _ = self.supervisors.insert((it.0.agent, it.0.account))
             }
             (Action::GrantWithin(it), Effect::Done) => _ = self.supervisors.remove(&(it.agent, it.account)),
+            (Action::Delegate(it), Effect::Done) => _ = self.supervisors.remove(&(it.0.agent, it.0.account)),
             (
                 &(Action::Grant { account, agent, .. } | Action::Revoke { account, agent }),
                 Effect::Done | Effect::Swept { .. },

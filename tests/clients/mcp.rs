@@ -1,0 +1,46 @@
+//! `tidewater mcp`, through FastMCP's client at the version that `tests/mcp/requirements.txt` pins.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use tidewater_cluster::Target;
+use tidewater_types::ReplicaId;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::Command;
+
+use crate::python::installed;
+use crate::support::Venue;
+
+/// Runs a file of tests, and kills each gateway that it asks for. Returns how many those were.
+async fn pytest(file: &str) -> usize {
+    let (mut python, venue) = (Command::new(installed("mcp").join("bin/python")), Venue::start().await);
+    python
+        .args(["-B", "-m", "pytest", "-v", "-s", "--tb", "short", file])
+        .args(["-o", "faulthandler_timeout=300", "-o", "faulthandler_exit_on_timeout=true"])
+        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/mcp"))
+        .env("TIDEWATER_DIR", venue.path())
+        .env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"))
+        .kill_on_drop(true);
+    let mut tests = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut lines, mut kills) = (BufReader::new(tests.stdout.take().unwrap()).lines(), 0);
+    while let Some(line) = lines.next_line().await.unwrap() {
+        println!("{line}");
+        if let Some(number) = line.strip_prefix("kill gateway ") {
+            venue.cluster.kill(Target::Gateway(ReplicaId(number.parse().unwrap()))).unwrap();
+            tests.stdin.as_mut().unwrap().write_all(b"killed\n").await.unwrap();
+            kills += 1;
+        }
+    }
+    assert!(tests.wait().await.unwrap().success());
+    kills
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn its_tools_read_trade_and_refuse() {
+    pytest("test_tools.py").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_id_runs_once_through_dead_servers_and_gateways() {
+    assert_eq!(pytest("test_once.py").await, 2);
+}
