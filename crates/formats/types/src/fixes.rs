@@ -1,4 +1,4 @@
-//! All that sets rules 6 apart from rules 5, which run on one engine. Nothing stores these names.
+//! All that sets rules 5, 6 and 7 apart, which run on one engine. Nothing stores these names.
 
 use crate::seal::Rules;
 
@@ -22,9 +22,24 @@ pub enum Fix {
     FloodLeavesNoRoom,
 }
 
+impl Fix {
+    /// The first rules that have it. Released rules never change, so a new fix belongs to the newest.
+    #[inline(always)]
+    pub const fn since(self) -> Rules {
+        match self {
+            Self::ClientsKeepOwnSwitches
+            | Self::CloseEndsWhereBarred
+            | Self::NewMarketIsStale
+            | Self::FiredStopGivesWayLast
+            | Self::OperatorRecallsRules4 => Rules::V6,
+            Self::GrantsHaveBudgets | Self::LeverageNeedsGrant | Self::FloodLeavesNoRoom => Rules::V7,
+        }
+    }
+}
+
 impl Rules {
     #[inline(always)]
-    pub fn has(self, _: Fix) -> bool {
-        self >= Self::V6
+    pub fn has(self, fix: Fix) -> bool {
+        self >= fix.since()
     }
 }

@@ -131,7 +131,7 @@ impl Query {
     pub fn rules(&self) -> Rules {
         match self {
             Self::Past(past::PastQuery::FullCertificate { .. }) => Rules::V6,
-            Self::Grants { .. } | Self::OwnGrants { .. } => Rules::V6,
+            Self::Grants { .. } | Self::OwnGrants { .. } => Rules::V7,
             _ => Rules::CURRENT,
         }
     }

@@ -486,7 +486,7 @@ fn only_a_grant_from_before_the_upgrade_or_one_that_says_so_sets_leverage() {
         Action::from(LeverageChoice { account, market: A, leverage: Some(leverage), isolated: true })
     };
     venue.run(owner, Delegation::new(account, agent).into());
-    venue.engine.adopt(Rules::V6);
+    venue.engine.adopt(Rules::V7);
     assert_eq!(venue.run(agent, choose(2)), Effect::Done);
 
     venue.run(owner, Delegation::new(account, agent).into());

@@ -1,5 +1,5 @@
 //! The live engine against a judge: both get the same seeded traffic, and all that they say must be equal. Under rules 5 the judge
-//! is release 0.5.0's engine. Under rules 6 it is the live one without its shortcuts, and a third that restarts makes the same blocks.
+//! is release 0.5.0's engine. Under later ones it is the live one without its shortcuts, and a third that restarts makes the same blocks.
 //!
 //! It runs twice. As a unit test both engines have [tiny limits](tidewater_engine::limits), which a small venue crosses, and
 //! in `tests/differential.rs` they have the real ones. `scripts/differential` runs both for more entries.
@@ -29,8 +29,10 @@ const BLOCKS: usize = 120;
 const SEEDS_SURVEYED: u64 = 300;
 /// Under rules 5: the actions but `Operate`, the operations but `Control` and `Admin`, and those two's own.
 const KINDS_OF_MESSAGE: usize = 27 + 13 + 6 + 15;
-/// Rules 6 add `ClientDeadMan`, `Delegate`, `LiftBreach`, `RevokeAndClose` and `ClosePositions`.
-const LATER_KINDS: usize = 5;
+/// Rules 6 add `ClientDeadMan`.
+const KINDS_UNDER_RULES_6: usize = KINDS_OF_MESSAGE + 1;
+/// Rules 7 add `Delegate`, `LiftBreach`, `RevokeAndClose` and `ClosePositions`.
+const KINDS_UNDER_RULES_7: usize = KINDS_UNDER_RULES_6 + 4;
 
 #[derive(Default)]
 struct Seen {
@@ -136,12 +138,17 @@ fn the_live_engine_does_under_rules_5_what_the_release_did() {
 
 #[test]
 fn under_rules_6_no_shortcut_or_restart_changes_anything() {
-    search(Rules::V6, KINDS_OF_MESSAGE + LATER_KINDS);
+    search(Rules::V6, KINDS_UNDER_RULES_6);
+}
+
+#[test]
+fn under_rules_7_no_shortcut_or_restart_changes_anything() {
+    search(Rules::V7, KINDS_UNDER_RULES_7);
 }
 
 #[test]
 fn an_engine_with_smaller_budgets_for_liquidation_is_told_from_either_judge() {
-    for rules in [Rules::V5, Rules::V6] {
+    for rules in [Rules::V5, Rules::V6, Rules::V7] {
         let differs = |seed| catch_unwind(|| compare(seed, rules, |live| live.halve_budgets(12))).is_err();
         assert!((0..SEEDS_SURVEYED).any(differs));
     }
