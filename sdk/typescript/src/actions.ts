@@ -77,6 +77,13 @@ export function trafficClass(action: Action): Class | undefined {
   }
 }
 
+/** Such a message waits for room however long that takes, and gets a new key if its own has grown old. */
+export function isNeverTooLate(action: Action): boolean {
+  const kind = trafficClass(action);
+  if (kind === undefined) return action.type !== "prices";
+  return kind === "cancel" || ["cancel_all", "revoke", "retire_key"].includes(action.type);
+}
+
 /** Whether it may leave something that a dead-man switch removes. */
 export function mayRest(action: Action): boolean {
   if (!isPlacement(action)) return trafficClass(action) === "make";

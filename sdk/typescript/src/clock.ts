@@ -30,7 +30,7 @@ export class Clock {
   /** The venue's time less `now` lies between these. */
   #bounds: [number, number] | undefined;
   #keyMs = -Infinity;
-  /** The last key, but for its final seven digits, which count. */
+  /** The last key, but for its final seven digits, which count. The five before those number a run of keys. */
   #stem = "";
   #count = 0;
 
@@ -63,13 +63,22 @@ export class Clock {
     if (timeMs <= this.#keyMs && this.#keyMs <= timeMs + MOST_AHEAD_MS) {
       this.#count += 1;
     } else {
-      // All but the version's digit, the variant's and the count's highest bit are random.
+      // All is random but the version's digit, the variant's, and what leaves the count and the run room to grow.
       const [time, random] = [digits(timeMs, 12), crypto.randomUUID()];
-      this.#stem = `${time.slice(0, 8)}-${time.slice(8)}-7${random.slice(15, 29)}`;
+      this.#stem = `${time.slice(0, 8)}-${time.slice(8)}-7${random.slice(15, 24)}${digits(parseInt(random.slice(24, 29), 16) >> 1, 5)}`;
       this.#count = parseInt(random.slice(29), 16) >> 1;
       this.#keyMs = timeMs;
     }
     return this.#stem + digits(this.#count, 7);
+  }
+
+  /** Gives rising keys of this moment, which are below every key that is made later. */
+  reserveKeys(): () => Key {
+    this.freshKey();
+    const stem = this.#stem;
+    let count = this.#count;
+    this.#stem = stem.slice(0, -5) + digits(parseInt(stem.slice(-5), 16) + 1, 5);
+    return () => stem + digits(count++, 7);
   }
 
   /** The local clock, and the bounds of the venue's. */

@@ -147,11 +147,9 @@ export class Switch {
     for (const signal of [this.changed, this.#missed, this.#ended]) signal.notify();
   }
 
-  /** That key or a fresh one if the switch covers it, or else a lasting refusal of the switch, if there is one. */
-  coveredKey(given: Key | undefined): Key | Problem | undefined {
-    if (typeof this.#covers !== "number") return this.#covers;
-    const key = given ?? this.#link.clock.freshKey();
-    return createdMs(key) < this.#covers ? key : undefined;
+  /** Whether it covers the key, or else a lasting refusal of the switch. */
+  verdictOn(key: Key): boolean | Problem {
+    return typeof this.#covers === "number" ? createdMs(key) < this.#covers : this.#covers;
   }
 
   async #run(): Promise<void> {

@@ -12,7 +12,7 @@ export interface Options {
   ca?: string;
   /** How long connecting, a login, a query, or a look-up after a key's deadline may take. By default 10 s. */
   patienceMs?: number;
-  /** How long a message is sent again. Shorten it for orders that are worthless when late. By default 10 s. */
+  /** For how long after the call a message is sent. Shorten it for orders that are worthless when late. By default 10 s. */
   retryForMs?: number;
   /** A gateway that answers nothing, or shows no new block, for this long is left. By default 2 s. */
   silenceMs?: number;

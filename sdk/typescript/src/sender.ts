@@ -1,22 +1,30 @@
-import { checkShape, isPlacement, mayRest, snapshot, trafficClass } from "./actions.js";
+import { checkShape, isNeverTooLate, isPlacement, mayRest, snapshot, trafficClass } from "./actions.js";
 import type { Action, ActionCancel, ActionCancelMany, Class, Key, Outcome, Problem } from "./api.js";
 import { ChainCancel } from "./chain-cancel.js";
 import { type Chains, endHolds } from "./chains.js";
-import { canonical } from "./clock.js";
+import { canonical, KEY_LIFETIME_MS } from "./clock.js";
 import { Armed, Switch } from "./disconnect.js";
 import { describe, FateUnknown, Refused, Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
 import { effectOf, type Pending, Progress, type Settled } from "./pending.js";
 import { Reader } from "./reader.js";
 import { type Origin, type Sending, Tracker } from "./tracker.js";
-import { Semaphore, Signal } from "./waiting.js";
+import { now, Semaphore, Signal } from "./waiting.js";
 
 const NOT_COVERED: Problem = {
   code: "unavailable",
   message: "the venue has not confirmed the switch that cancels on disconnect",
 };
 
-type Submission = Sending & { window: Semaphore };
+const NO_ROOM: Problem = { code: "unavailable", message: "the client's window had no room for it in time" };
+
+/** One call of the program's, which may send many messages. */
+interface Call {
+  readonly at: number;
+  hasWaited: boolean;
+}
+
+type Submission = Sending & { key: Key; calledAt: number; isResent: boolean; window: Semaphore };
 
 /** What the senders of one client have in common. */
 export interface Shared {
@@ -67,15 +75,17 @@ export class Sender extends Reader {
 
   /**
    * Sends many messages without waiting for one another, and returns their fates in the same order. Retries can
-   * make them run in another order.
+   * make them run in another order. All of them date from this call, so an order that finds no room within
+   * `retryForMs` of it is refused.
    */
   async executeAll(actions: Iterable<Action>): Promise<Settled[]> {
     const [fates, ended] = [[] as (Settled | undefined)[], new Signal()];
+    const [nextKey, call] = [this.link.clock.reserveKeys(), { at: now(), hasWaited: false }];
     let unsettled = 0;
     for (const action of actions) {
-      const place = fates.push(undefined) - 1;
+      const [place, key] = [fates.push(undefined) - 1, nextKey()];
       try {
-        const started = this.#start(action, {});
+        const started = this.#start(action, key, call, {});
         const pending = started instanceof Promise ? await started : started;
         unsettled += 1;
         pending.whenSettled((fate) => {
@@ -84,65 +94,79 @@ export class Sender extends Reader {
         });
       } catch (error) {
         // Throwing would lose the fates of those that have been sent.
-        fates[place] = new Refused(this.link.clock.freshKey(), { code: "invalid", message: describe(error) });
+        fates[place] = new Refused(key, { code: "invalid", message: describe(error) });
       }
     }
     if (unsettled > 0) await ended.wait();
     return fates as Settled[];
   }
 
-  /** Sends a message under a fresh key. It waits only for room in the window, or for `cancelOnDisconnect`. */
+  /** Sends a message under a fresh key. It waits only for room in the window. */
   async submit(action: Action, options: SubmitOptions = {}): Promise<Pending> {
-    return this.#start(action, options);
+    const key = options.key === undefined ? this.link.clock.freshKey() : canonical(options.key);
+    if (key === undefined) throw new TypeError("`key` is not a UUID");
+    return this.#start(action, key, { at: now(), hasWaited: false }, options);
   }
 
-  /** Returns a promise only if the message has to wait. */
-  #start(action: Action, options: SubmitOptions): Progress | Promise<Progress> {
-    const used = canonical(options.key);
-    if (options.key !== undefined && used === undefined) throw new TypeError("`key` is not a UUID");
+  /**
+   * The key and the time for retries date from the call, whatever the message waits for. So a later cancel-all
+   * stops it. Returns a promise only if the message has to wait for room.
+   */
+  #start(action: Action, key: Key, call: Call, options: SubmitOptions): Progress | Promise<Progress> {
     checkShape(action);
     const window = this.#windows[trafficClass(action) ?? "none"];
+    const isResent = options.key !== undefined;
     const how = {
-      key: used,
-      isResent: used !== undefined,
+      key,
+      calledAt: call.at,
+      isResent,
       window,
       yieldsToThrottle: options.retryThrottled === false,
     };
-    if (window.isFull || !this.#isCleared(action, how)) return this.#wait(snapshot(action), how);
+    call.hasWaited ||= window.isFull;
+    if (call.hasWaited && !isNeverTooLate(action) && now() >= this.#lastChance(how))
+      return this.#refuse(action, how);
+    if (window.isFull) return this.#wait(snapshot(action), how);
     void window.acquire();
     return this.#send(action, how);
   }
 
-  /** Whether the switch lets it go now. If so, `how` gets the key that is covered. */
-  #isCleared(action: Action, how: Sending): boolean {
-    if (!this.#switch || !mayRest(action)) return true;
-    const covered = this.#switch.coveredKey(how.key);
-    if (typeof covered === "string") how.key = covered;
-    return typeof covered === "string";
-  }
-
   async #wait(action: Action, how: Submission): Promise<Progress> {
-    const [{ chains }, used] = [this.#origin, how.key];
-    // A caller that chose the key can cancel it while it waits.
-    const isNamed = used !== undefined && isPlacement(action) && chains.add(this.id, used, action, true);
-    try {
-      await how.window.acquire();
-      // The key is made after the wait, which would otherwise use up its lifetime.
-      if (!this.#isCleared(action, how)) {
-        const covered = await this.#coveredKey(used);
-        if (typeof covered === "string") how.key = covered;
-        else how.withheld = covered;
-      }
+    const [{ chains }, { key, window }] = [this.#origin, how];
+    if (isNeverTooLate(action)) {
+      await window.acquire();
       return this.#send(action, how);
+    }
+    // A caller that chose the key can cancel it while it waits.
+    const isNamed = how.isResent && isPlacement(action) && chains.add(this.id, key, action, true);
+    try {
+      const hasRoom = await window.acquireBefore(this.#lastChance(how));
+      return hasRoom ? this.#send(action, how) : this.#refuse(action, how);
     } finally {
-      if (isNamed) chains.settle(used, undefined);
+      if (isNamed) chains.settle(key, undefined);
     }
   }
 
+  #lastChance({ calledAt }: Submission): number {
+    return calledAt + Math.min(this.link.settings.retryForMs, KEY_LIFETIME_MS);
+  }
+
+  #refuse(action: Action, how: Submission): Progress {
+    return new Tracker(this.#origin, action, { ...how, window: undefined, withheld: NO_ROOM }).pending;
+  }
+
+  /** The message has room. */
   #send(action: Action, how: Submission): Progress {
+    if (isNeverTooLate(action)) {
+      const time = now();
+      if (!how.isResent && time - how.calledAt > KEY_LIFETIME_MS / 2) how.key = this.link.clock.freshKey();
+      how.calledAt = time;
+    } else if (this.#switch && mayRest(action) && this.#switch.verdictOn(how.key) !== true) {
+      how.covered = (until) => this.#covered(how.key, until);
+    }
     try {
       const isCancel = action.type === "cancel" || action.type === "cancel_many";
-      const ofChains = isCancel ? this.#cancelChains(action, how.key, how.window) : undefined;
+      const ofChains = isCancel ? this.#cancelChains(action, how) : undefined;
       return ofChains ?? new Tracker(this.#origin, action, how).pending;
     } catch (error) {
       how.window.release();
@@ -155,8 +179,8 @@ export class Sender extends Reader {
    * program, its network or all of its gateways have failed, or the client was closed.
    *
    * That ends all of the sender's orders, even while another client of its key lives. While the switch is not
-   * known to be set, an order that may rest waits, and is refused after the client's patience. If this throws
-   * `Unreachable`, it is in force all the same.
+   * known to be set, an order that may rest waits, and is refused once `retryForMs` or `patienceMs` has passed. If
+   * this throws `Unreachable`, it is in force all the same.
    */
   async cancelOnDisconnect(timeoutMs: number): Promise<void> {
     if (!Number.isInteger(timeoutMs) || timeoutMs < 100 || timeoutMs > 86_400_000) {
@@ -167,9 +191,9 @@ export class Sender extends Reader {
     if (turn) await turn;
     this.#setSwitch(this.link.isClosed ? undefined : new Switch(this.#armed, timeoutMs));
     this.#switching.release();
-    const covered = await this.#coveredKey(undefined);
-    if (covered === NOT_COVERED) throw new Unreachable(NOT_COVERED.message);
-    if (typeof covered === "object") throw new Refused(this.link.clock.freshKey(), covered);
+    const problem = await this.#covered(undefined, Infinity);
+    if (problem === NOT_COVERED) throw new Unreachable(NOT_COVERED.message);
+    if (problem) throw new Refused(this.link.clock.freshKey(), problem);
   }
 
   /**
@@ -189,12 +213,11 @@ export class Sender extends Reader {
   /** Returns nothing if it can go as any other message. */
   #cancelChains(
     action: ActionCancel | ActionCancelMany,
-    used: Key | undefined,
-    window: Semaphore,
+    { key, isResent, window }: Submission,
   ): Progress | undefined {
     const earlier = this.#origin.chains.cancel(this.id, action);
-    if (earlier.orders.length === 0 && earlier.held.length === 0 && used === undefined) return undefined;
-    const pending = new Progress(used ?? this.link.clock.freshKey());
+    if (earlier.orders.length === 0 && earlier.held.length === 0 && !isResent) return undefined;
+    const pending = new Progress(key);
     const end = (fate: Settled): void => {
       window.release();
       const effect = effectOf(fate);
@@ -202,7 +225,7 @@ export class Sender extends Reader {
       pending.settle(fate);
     };
     try {
-      const cancel = new ChainCancel(this.#origin, action, pending, used !== undefined, earlier);
+      const cancel = new ChainCancel(this.#origin, action, pending, isResent, earlier);
       cancel.settle().then(end, () => end(new FateUnknown(pending.key)));
     } catch (error) {
       endHolds(earlier, false);
@@ -216,13 +239,13 @@ export class Sender extends Reader {
     this.#switch = next;
   }
 
-  /** That key or a fresh one, once the switch covers it or there is none. */
-  async #coveredKey(given: Key | undefined): Promise<Key | Problem> {
-    for (const until = this.link.patience; this.#switch;) {
-      const covered = this.#switch.coveredKey(given);
-      if (covered !== undefined) return covered;
+  /** Waits until the switch covers that key, or else a fresh one, or there is no switch. Says why if it gives up. */
+  async #covered(key: Key | undefined, latest: number): Promise<Problem | undefined> {
+    for (const until = Math.min(latest, this.link.patience); this.#switch;) {
+      const verdict = this.#switch.verdictOn(key ?? this.link.clock.freshKey());
+      if (verdict) return verdict === true ? undefined : verdict;
       if (!(await this.#switch.changed.wait(until))) return NOT_COVERED;
     }
-    return this.link.isClosed ? NOT_COVERED : (given ?? this.link.clock.freshKey());
+    return this.link.isClosed ? NOT_COVERED : undefined;
   }
 }

@@ -49,6 +49,10 @@ export interface Sending {
   window?: Semaphore;
   /** No copy is sent, for this reason, but a key that is resent is still looked up. */
   withheld?: Problem;
+  /** The time for retries counts from then. */
+  calledAt?: number;
+  /** Waits until the switch covers the key, and says why if it gives up. */
+  covered?: (until: number) => Promise<Problem | undefined>;
   /** Where the first copy goes. */
   via?: Connection;
   /** It is not sent after so long, and never looked up. */
@@ -114,14 +118,15 @@ export class Tracker implements Message {
     this.isCancel = this.#class === "cancel" || this.#class === "exit";
     const lifeMs = KEY_LIFETIME_MS + Math.min(createdMs(key) - link.clock.nowMs(), KEY_FUTURE_MS);
     this.deadline = time + Math.min(lifeMs, how.worthMs ?? Infinity);
-    this.retryUntil = Math.min(time + link.settings.retryForMs, this.deadline);
+    this.retryUntil = Math.min((how.calledAt ?? time) + link.settings.retryForMs, this.deadline);
     if (isPlacement(action)) this.#inChain = chains.add(reader.id, key, action, this.#isInDoubt);
     link.pair.sent();
 
     const withheld = this.request.isTooLong ? TOO_LONG : how.withheld;
     const connection = how.via ?? link.current(reader.id);
     if (withheld) [this.#lastRefusal, this.retryUntil] = [withheld, time];
-    if (withheld || !connection || this.#pause() || this.#inChain?.isWaiting) void this.#persevere();
+    if (withheld || how.covered || !connection || this.#pause() || this.#inChain?.isWaiting)
+      void this.#persevere();
     else this.#send(connection, (went, reply) => this.#firstAnswered(went, reply));
   }
 
@@ -171,6 +176,8 @@ export class Tracker implements Message {
   async #persevere(first?: Copy): Promise<void> {
     let fate: Settled | undefined;
     try {
+      const problem = this.#how.covered && (await this.#how.covered(this.retryUntil));
+      if (problem) [this.#lastRefusal, this.retryUntil] = [problem, now()];
       const turn = this.#inChain?.turn;
       if (turn && now() < this.retryUntil && !(await turn.wait(this.retryUntil))) this.#lastRefusal = NO_TURN;
       fate = (await this.#sendUntilSettled(first)) ?? (await this.#conclude());

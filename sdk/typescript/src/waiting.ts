@@ -89,6 +89,15 @@ export class Semaphore {
     return undefined;
   }
 
+  /** Whether the caller has got room in time. */
+  async acquireBefore(until: number): Promise<boolean> {
+    const room = this.acquire()?.then(() => true);
+    // This process may have stood still.
+    if (!room || ((await within(until, room)) && now() < until)) return true;
+    void room.then(() => this.release());
+    return false;
+  }
+
   release(): void {
     const next = this.#waiters.shift();
     if (next) next();

@@ -10,6 +10,8 @@ use tidewater_types::{Height, Key, UnixMillis};
 const TOLERANCE_MS: u64 = KEY_FUTURE_MS / 2;
 /// Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
 const MOST_AHEAD_MS: u64 = KEY_LIFETIME_MS / 2;
+/// More messages than a client can send while their keys last.
+const RESERVED_KEYS: u128 = 1 << 28;
 
 #[derive(Default)]
 pub struct Clock {
@@ -59,6 +61,13 @@ impl Clock {
         let local = local_ms();
         let is_far = |&(low, high): &_| local.abs_diff(local.clamp(low, high)) > TOLERANCE_MS;
         self.key_at(self.bounds().filter(is_far).map_or(local, |(low, _)| low))
+    }
+
+    /// Rising keys of this moment, which are below every key that is made later.
+    pub fn reserve_keys(&mut self) -> impl Iterator<Item = Key> + use<> {
+        let first = self.fresh_key().as_u128();
+        self.last_key = Key((first + RESERVED_KEYS).to_be_bytes());
+        (first..).map(|key| Key(key.to_be_bytes()))
     }
 
     /// A UUIDv7 above every earlier key, except those so far ahead that the venue would never take them.

@@ -114,7 +114,7 @@ impl Sender {
     /// program, its network or all of its gateways have failed, or the last clone or login of this sender was dropped.
     ///
     /// That ends all of the sender's orders, even while another client of its key lives. While the switch is not known to be set,
-    /// an order that may rest waits, and is refused after the client's patience. If this fails as unavailable, it is in force all the same.
+    /// an order that may rest waits, and is refused once `retry_for` or `patience` has passed. If this fails as unavailable, it is in force all the same.
     pub async fn cancel_on_disconnect(&self, timeout: Duration) -> Result<(), Refusal> {
         if !(LEAST_TIMEOUT..=MOST_TIMEOUT).contains(&timeout) {
             return Err(Refusal::Invalid("the timeout must be from 100 ms to a day".into()));
@@ -128,7 +128,7 @@ impl Sender {
             self.switch.armed.clone(),
         ));
         drop(renewer);
-        self.covered_key(None).await.map(drop)
+        self.covered(None, time::Instant::now() + self.client().link.options.patience).await
     }
 
     /// Waits until the venue refuses to renew the switch for a lasting cause, as when this sender's key was replaced.
@@ -269,21 +269,19 @@ impl Sender {
         ways.map(|way| Tracker::new(self.clone(), entry.clone(), false, None).start_at(way)).collect()
     }
 
-    /// The `given` key or a fresh one, once the switch covers it. It waits for as long as the client's patience.
-    pub(crate) async fn covered_key(&self, given: Option<Key>) -> Result<Key, Refusal> {
-        let if_covered = |covers: &Result<UnixMillis, Refusal>| {
-            let key = given.unwrap_or_else(|| self.client().fresh_key());
-            if key.created() < covers.clone()? { Ok(key) } else { Err(Refusal::Unavailable) }
-        };
-        let mut key = if_covered(&self.switch.covers.borrow());
-        if key == Err(Refusal::Unavailable) {
-            let mut renewals = self.switch.covers.subscribe();
-            let renewed = renewals.wait_for(|covers| {
-                key = if_covered(covers);
-                key != Err(Refusal::Unavailable)
-            });
-            _ = Box::pin(time::timeout(self.client().link.options.patience, renewed)).await;
+    pub(crate) fn is_covered(&self, key: Key) -> bool {
+        self.switch.covers.borrow().as_ref().is_ok_and(|&until| key.created() < until)
+    }
+
+    /// Waits until the switch covers that key, or else a fresh one. It gives up at `until`, or with the client's patience.
+    pub(crate) async fn covered(&self, key: Option<Key>, until: time::Instant) -> Result<(), Refusal> {
+        let created = || key.unwrap_or_else(|| self.client().fresh_key()).created();
+        let mut renewals = self.switch.covers.subscribe();
+        let decided = renewals.wait_for(|covers| !covers.as_ref().is_ok_and(|&until| until <= created()));
+        let until = until.min(time::Instant::now() + self.client().link.options.patience);
+        match time::timeout_at(until, decided).await {
+            Ok(Ok(covers)) => covers.clone().map(drop),
+            _ => Err(Refusal::Unavailable),
         }
-        key
     }
 }

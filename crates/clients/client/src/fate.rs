@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::backoff::Backoff;
 use crate::chains::Turn;
 use crate::connection::Connection;
+use crate::disconnect::may_rest;
 use crate::link::lock;
 use crate::sender::Pause;
 use crate::watch::{Copy, Watch};
@@ -38,6 +39,8 @@ pub struct Tracker {
     entry: Entry,
     /// Set while the order that this one replaces has no fate.
     turn: Option<Turn>,
+    /// It may rest, and cancel on disconnect does not cover its key yet.
+    awaits_switch: bool,
     /// The gateway that called the last copy in doubt, and when.
     doubted: Option<(Arc<Connection>, Instant)>,
     /// Whether some copy may have entered a batch.
@@ -60,6 +63,7 @@ impl Tracker {
         let mut tracker = Self {
             in_doubt,
             turn,
+            awaits_switch: false,
             doubted: None,
             last_refusal: Refusal::Unavailable,
             in_flight: None,
@@ -77,6 +81,12 @@ impl Tracker {
         tracker
     }
 
+    /// Counts the time for retries from then.
+    pub fn called_at(self, called: Instant) -> Self {
+        let retry_for = self.sender.client().link.options.retry_for.min(self.deadline.duration_since(called));
+        Self { retry_until: called + retry_for, ..self }
+    }
+
     /// Sends the first copy at once if it can, so that messages leave in the order of their keys.
     pub fn start(self) -> Self {
         let connection = self.sender.client().link.current(Some(self.entry.sender));
@@ -84,8 +94,10 @@ impl Tracker {
     }
 
     pub fn start_at(mut self, connection: Option<Arc<Connection>>) -> Self {
+        self.awaits_switch = may_rest(&self.entry.action) && !self.sender.is_covered(self.entry.key);
         if may_pass(&self.last_refusal)
             && self.turn.is_none()
+            && !self.awaits_switch
             && self.sender.pause_for(&self.entry.action).is_none()
         {
             self.in_flight = connection.and_then(|connection| self.send(connection));
@@ -99,6 +111,11 @@ impl Tracker {
     }
 
     pub async fn settle(mut self) -> Result<Explained, Failure> {
+        if self.awaits_switch
+            && let Err(why) = Box::pin(self.sender.covered(Some(self.entry.key), self.retry_until)).await
+        {
+            self = self.withhold(why);
+        }
         if let Some(turn) = self.turn.take()
             && timeout_at(self.retry_until, turn.wait(&self.sender.client().shared.chains)).await.is_err()
         {

@@ -6,6 +6,7 @@
 
 mod asking;
 mod backoff;
+mod call;
 mod chain_cancel;
 mod chains;
 mod client;

@@ -27,7 +27,7 @@ pub struct Options {
     pub tls: Arc<rustls::ClientConfig>,
     /// How long connecting, a login, a query, or a look-up after a key's deadline may take.
     pub patience: Duration,
-    /// How long a message is sent again. Shorten it for orders that are worthless when late.
+    /// For how long after the call a message is sent, or sent again. Shorten it for orders that are worthless when late.
     pub retry_for: Duration,
     /// A gateway that answers nothing, or shows no new block, for this long is left for the next.
     pub silence: Duration,

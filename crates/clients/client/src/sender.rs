@@ -12,9 +12,10 @@ use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::call::{Call, is_never_too_late};
 use crate::chain_cancel::cancel_chains;
 use crate::chains::{Announced, Placed, cancelled};
-use crate::disconnect::{Switch, may_rest};
+use crate::disconnect::Switch;
 use crate::fate::{Explained, Tracker};
 use crate::link::lock;
 use crate::{Client, Failure};
@@ -66,13 +67,16 @@ impl Sender {
 
     /// Sends many messages without waiting for one another, and returns their fates in the same order.
     /// Retries can make them run in another order.
+    ///
+    /// All of them date from this call, so an order that finds no room within `retry_for` of it is refused.
     pub async fn execute_all(
         &self,
         actions: impl IntoIterator<Item = Action>,
     ) -> Vec<Result<Outcome, Failure>> {
         let (mut in_flight, mut fates) = (VecDeque::new(), Vec::new());
-        for action in actions {
-            in_flight.push_back(self.submit(action).await);
+        let (keys, mut call) = (lock(&self.client.link.clock).reserve_keys(), Call::now());
+        for (action, key) in actions.into_iter().zip(keys) {
+            in_flight.push_back(self.start(key, Origin::Client, &mut call, action).await);
             while let Some(done) = in_flight.pop_front_if(|pending| pending.task.is_finished()) {
                 fates.push(done.await);
             }
@@ -83,32 +87,33 @@ impl Sender {
         fates
     }
 
-    /// Sends a message under a fresh key. It waits only for room in the window, and as [`Self::cancel_on_disconnect`] says.
+    /// Sends a message under a fresh key. It waits only for room in the window.
     pub async fn submit(&self, action: Action) -> Pending {
-        self.start(None, false, action).await
+        self.start(self.client.fresh_key(), Origin::Client, &mut Call::now(), action).await
     }
 
     /// Sends a message under a key from [`Client::fresh_key`] or [`Client::dated_key`] that has never been sent.
     pub async fn submit_under(&self, key: Key, action: Action) -> Pending {
-        self.start(Some(key), false, action).await
+        self.start(key, Origin::Caller, &mut Call::now(), action).await
     }
 
     /// Sends a message under a key that may have been sent before, as after a crash of this program.
     /// If it ran then, its fate is that first outcome.
     pub async fn resubmit(&self, key: Key, action: Action) -> Pending {
-        self.start(Some(key), true, action).await
+        self.start(key, Origin::Saved, &mut Call::now(), action).await
     }
 
-    async fn start(&self, key: Option<Key>, is_resent: bool, action: Action) -> Pending {
+    async fn start(&self, mut key: Key, origin: Origin, call: &mut Call, action: Action) -> Pending {
         let (shared, name) = (self.client.shared.clone(), |key| OrderRef { sender: self.id(), key });
-        let announce = |key| Announced::new(&self.client.shared.chains, name(key), &action, is_resent);
-        let _announced = key.filter(|_| action.predecessor().is_some()).map(announce);
-        let window = action.class().map_or(Class::ALL.len(), |class| class as usize);
-        let room = shared.windows[window].clone().acquire_owned().await;
-        // The key is made after the wait, which would otherwise use up its lifetime.
-        let any_key = || key.unwrap_or_else(|| self.client.fresh_key());
-        let covered = if may_rest(&action) { self.covered_key(key).await } else { Ok(any_key()) };
-        let key = covered.as_ref().map_or_else(|_| any_key(), |&key| key);
+        let is_resent = origin == Origin::Saved;
+        let _announced = (origin != Origin::Client && action.predecessor().is_some())
+            .then(|| Announced::new(&self.client.shared.chains, name(key), &action, is_resent));
+        let window = &shared.windows[action.class().map_or(Class::ALL.len(), |class| class as usize)];
+        let limit = (!is_never_too_late(&action)).then_some(self.client.link.options.retry_for);
+        let room = call.room(window, limit).await;
+        if limit.is_none() && origin == Origin::Client && call.has_old_keys() {
+            key = self.client.fresh_key();
+        }
         let is_stop = action.stop().is_some();
         let is_order = action.order().is_some() || is_stop;
         let entry = Entry { sender: self.id(), key, action };
@@ -122,10 +127,8 @@ impl Sender {
             return Pending { key, task: tokio::spawn(cancel.inspect(move |_| drop(room))) };
         }
         let tracker = Tracker::new(self.clone(), entry, is_resent, turn);
-        let tracker = match covered {
-            Ok(_) => tracker.start(),
-            Err(why) => tracker.withhold(why),
-        };
+        let tracker = if limit.is_some() { tracker.called_at(call.at) } else { tracker };
+        let tracker = if room.is_some() { tracker.start() } else { tracker.withhold(Refusal::Unavailable) };
         let task = tokio::spawn(async move {
             let _room = room;
             let fate = tracker.settle().await;
@@ -150,6 +153,16 @@ impl Sender {
         }
         lock(&self.pauses)[action.class()? as usize].clone().filter(|pause| pause.until > Instant::now())
     }
+}
+
+/// Where a message's key comes from.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// The caller learns it only once the message has room.
+    Client,
+    Caller,
+    /// It may have been sent before.
+    Saved,
 }
 
 /// After a throttle, the sender sends nothing in that class for as long as the venue asked.

@@ -138,11 +138,14 @@ class Switch:
         self.renewer.cancel()
         self._cover(float("inf"))
 
-    async def covered_key(self, given: UUID | None) -> UUID | Problem:
-        """That key or a fresh one once the switch covers it, or else a lasting refusal of the switch."""
+    def covers(self, key: UUID) -> bool:
+        return not isinstance(self._covers_ms, Problem) and created_ms(key) < self._covers_ms
+
+    async def covered(self, key: UUID | None) -> Problem | None:
+        """Waits until it covers that key, or else a fresh one. It returns a lasting refusal of the switch."""
         while not isinstance(self._covers_ms, Problem):
-            if created_ms(key := given or self._clock.fresh_key()) < self._covers_ms:
-                return key
+            if self.covers(key or self._clock.fresh_key()):
+                return None
             await self._changed.wait()
         return self._covers_ms
 

@@ -6,7 +6,7 @@ outcome, or "never ran"."""
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 from uuid import UUID
 
@@ -88,12 +88,15 @@ class Tracker:
         withheld: Problem | None = None,
         via: Connection | None = None,
         worth_s: float | None = None,
+        called_s: float | None = None,
+        covered: Callable[[UUID, float], Awaitable[Problem | None]] | None = None,
     ) -> None:
         """Sends the first copy at once if it can, so that messages leave in the order of their keys.
 
         The caller has taken room in `window`, which is given back with the fate. Of a key that is
         `withheld` no copy is sent, but a used one is still looked up. The first copy goes `via` that
-        connection. A message that is of `worth_s` for so long is not sent after that, and never looked up."""
+        connection. A message that is of `worth_s` for so long is not sent after that, and never looked up.
+        Its time for retries counts from `called_s`. It first waits until the switch has it `covered`."""
         self.key = used_key or fresh_key or link.clock.fresh_key()
         self._link, self._reader, self._shared, self._pauses = link, reader, shared, pauses
         self._class = traffic_class(action)
@@ -117,13 +120,14 @@ class Tracker:
         self._loop = asyncio.get_running_loop()
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
         self._turn: asyncio.Event | None = None
+        self._covered = covered
         self._is_order = False
         if isinstance(action, (Place, Replace, Amend)):
             self._is_order = True
             self._turn = shared.chains.add(reader.id, self.key, action, self._key_was_used)
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
-        self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
+        self._retry_until_s = min((called_s or now_s) + link.options.retry_for_s, self._deadline_s)
         self._wants_look_up = worth_s is None
         if worth_s is not None:
             self._deadline_s = min(self._deadline_s, now_s + worth_s)
@@ -138,11 +142,14 @@ class Tracker:
         if self._is_too_long:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
         elif withheld:
-            self._last_refusal, self._retry_until_s, self._turn = withheld, now_s, None
-        elif (connection := via or link.current(reader.id)) and self._pause() is None and not self._turn:
+            self._withhold(withheld)
+        elif (connection := via or link.current(reader.id)) and not (self._pause() or self._turn or covered):
             self._send(connection, now_s, self._first_answered)
             return
         self._proceed()
+
+    def _withhold(self, why: Problem) -> None:
+        self._last_refusal, self._retry_until_s, self._turn = why, self._loop.time(), None
 
     def _send(
         self, connection: Connection, now_s: float, on_reply: Callable[[Connection, wire.Reply | None], None]
@@ -201,6 +208,8 @@ class Tracker:
         self.fate.set_result(fate)
 
     async def _settle_with_details(self) -> Outcome | Failure:
+        if self._covered and (problem := await self._covered(self.key, self._retry_until_s)):
+            self._withhold(problem)
         if self._turn:
             try:
                 async with asyncio.timeout_at(self._retry_until_s):

@@ -18,7 +18,7 @@ class Options:
     patience_s: float = 10
     """How long connecting, a login, a query, or a look-up after a key's deadline may take."""
     retry_for_s: float = 10
-    """How long a message is sent again. Shorten it for orders that are worthless when late."""
+    """For how long after the call a message is sent. Shorten it for orders that are worthless when late."""
     silence_s: float = 2
     """A gateway that answers nothing, or shows no new block, for this long is left for the next."""
     window: int = 1024

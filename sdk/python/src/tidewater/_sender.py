@@ -1,23 +1,33 @@
 """A logged-in key pair, and how it sends messages."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Generator, Iterable
 from typing import Any
 from uuid import UUID
 
+from ._call import Call, is_never_too_late
 from ._chain_cancel import ChainCancel
 from ._connection import Connection
 from ._disconnect import Armed, Switch, may_rest
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, Amend, Cancel, CancelMany, Replace, traffic_class
+from .actions import (
+    Action,
+    Amend,
+    Cancel,
+    CancelMany,
+    Replace,
+    traffic_class,
+)
 from .errors import Failure, FateUnknown, Refused, Unreachable
 from .outcomes import Outcome, Problem, Rejected
 
 _SENT_TOGETHER = 128
 _NOT_COVERED = Problem("unavailable", "the venue has not confirmed the switch that cancels on disconnect")
+_NO_ROOM = Problem("unavailable", "the client's window had no room for it in time")
 
 
 class Pending:
@@ -63,11 +73,19 @@ class Sender(Reader):
     async def execute_all(self, actions: Iterable[Action]) -> list[Outcome | Failure]:
         """Sends many messages without waiting for one another, and returns their fates in the same order.
 
-        Retries can make them run in another order."""
+        Retries can make them run in another order. All of them date from this call, so an order that finds no
+        room within `retry_for_s` of it is refused. So is a malformed message."""
         in_flight: deque[Pending] = deque()
         fates = []
-        for count, action in enumerate(actions, 1):
-            in_flight.append(await self.submit(action))
+        keys, call = self._link.clock.reserve_keys(), Call()
+        for count, (action, key) in enumerate(zip(actions, keys, strict=False), 1):
+            try:
+                in_flight.append(await self._start(action, key, call))
+            except (TypeError, ValueError) as error:
+                # Raising it would lose the fates of those that have been sent.
+                fate: asyncio.Future[Outcome | Failure] = asyncio.Future()
+                in_flight.append(Pending(key, fate))
+                fate.set_result(Refused(key, Problem("invalid", str(error))))
             if count % _SENT_TOGETHER == 0:
                 # These travel while the next are made.
                 await asyncio.sleep(0)
@@ -76,35 +94,47 @@ class Sender(Reader):
         return fates + [await pending.fate() for pending in in_flight]
 
     async def submit(self, action: Action, *, key: UUID | None = None) -> Pending:
-        """Sends a message under a fresh key. It waits only for room in the window, or
-        for `cancel_on_disconnect`.
+        """Sends a message under a fresh key. It waits only for room in the window.
 
         Pass `key` to send again what may have been sent before, as after a crash of this program. If it
         ran then, its fate is that first outcome."""
         if key is not None and not isinstance(key, UUID):
             raise TypeError(f"a key is a UUID, not a {type(key).__name__}")
-        if key is None or not isinstance(action, Replace | Amend):
-            return await self._start(action, key)
+        if key is None:
+            return await self._start(action, self._link.clock.fresh_key(), Call())
+        if not isinstance(action, Replace | Amend):
+            return await self._start(action, key, Call(), is_resent=True)
         # A caller that chose the key can cancel it while it waits.
         self._shared.chains.add(self.id, key, action, is_resent=True)
         try:
-            return await self._start(action, key)
+            return await self._start(action, key, Call(), is_resent=True)
         finally:
             self._shared.chains.settle(key, None)
 
-    async def _start(self, action: Action, key: UUID | None) -> Pending:
-        window = self._shared.windows[traffic_class(action)]
-        await window.acquire()
+    async def _start(self, action: Action, key: UUID, call: Call, is_resent: bool = False) -> Pending:
+        window = self._shared.windows[kind := traffic_class(action)]
+        limit_s = None if is_never_too_late(action, kind) else self._link.options.retry_for_s
+        if not await call.take_room(window, limit_s):
+            return Pending(key, self._send(action, key, is_resent=is_resent, withheld=_NO_ROOM).fate)
+        if limit_s is None and not is_resent and call.has_old_keys():
+            key = self._link.clock.fresh_key()
         try:
             if isinstance(action, Cancel | CancelMany) and (
-                chains := self._cancel_chains(action, key, window)
+                chains := self._cancel_chains(action, key, is_resent, window)
             ):
                 return chains
-            # The key is made after the wait, which would otherwise use up its lifetime.
-            covered = await self._covered_key(key) if self._switch and may_rest(action) else None
-            fresh, withheld = (None, covered) if isinstance(covered, Problem) else (covered, None)
+            must_wait = self._switch and may_rest(action) and not self._switch.covers(key)
             tracker = Tracker(
-                self._link, self, self._shared, self._pauses, action, key, window, fresh, withheld=withheld
+                self._link,
+                self,
+                self._shared,
+                self._pauses,
+                action,
+                key if is_resent else None,
+                window,
+                key,
+                called_s=None if limit_s is None else call.at_s,
+                covered=self._covered if must_wait else None,
             )
         except BaseException:
             window.release()
@@ -112,13 +142,12 @@ class Sender(Reader):
         return Pending(tracker.key, tracker.fate)
 
     def _cancel_chains(
-        self, action: Cancel | CancelMany, used_key: UUID | None, window: asyncio.Semaphore
+        self, action: Cancel | CancelMany, key: UUID, is_resent: bool, window: asyncio.Semaphore
     ) -> Pending | None:
         """`None` if it can go as any other message."""
         earlier = self._shared.chains.cancel(self.id, action)
-        if not (earlier.orders or earlier.held or used_key):
+        if not (earlier.orders or earlier.held or is_resent):
             return None
-        key = used_key or self._link.clock.fresh_key()
         fate: asyncio.Future[Outcome | Failure] = asyncio.get_running_loop().create_future()
 
         def ended(task: asyncio.Task[Outcome | Failure]) -> None:
@@ -129,7 +158,7 @@ class Sender(Reader):
             fate.set_result(result)
 
         try:
-            cancel = ChainCancel(self._link, self, self._send, action, key, used_key is not None, earlier)
+            cancel = ChainCancel(self._link, self, self._send, action, key, is_resent, earlier)
         except BaseException:
             earlier.end_holds(is_cancelled=False)
             raise
@@ -145,8 +174,9 @@ class Sender(Reader):
         worth_s: float | None = None,
         *,
         is_resent: bool = False,
+        withheld: Problem | None = None,
     ) -> Tracker:
-        """Sends a message of the client's own, which waits for no window."""
+        """Sends a message that takes no room in a window."""
         used = key if is_resent else None
         return Tracker(
             self._link,
@@ -156,6 +186,7 @@ class Sender(Reader):
             action,
             used,
             fresh_key=key,
+            withheld=withheld,
             via=via,
             worth_s=worth_s,
         )
@@ -165,16 +196,16 @@ class Sender(Reader):
         because the program, its network or all of its gateways have failed, or the client was closed.
 
         That ends all of the sender's orders, even while another client of its key lives. While the switch is
-        not known to be set, an order that may rest waits, and is refused after the client's patience. If this
-        raises `Unreachable`, it is in force all the same."""
+        not known to be set, an order that may rest waits, and is refused once `retry_for_s` or `patience_s`
+        has passed. If this raises `Unreachable`, it is in force all the same."""
         if not 0.1 <= timeout_s <= 86_400:
             raise ValueError("the timeout must be from 0.1 s to a day")
         async with self._switching:
             self._set_switch(Switch(self._link, self.id, self._armed, timeout_s, self._send))
-        if (covered := await self._covered_key()) is _NOT_COVERED:
+        if (problem := await self._covered(None, math.inf)) is _NOT_COVERED:
             raise Unreachable(_NOT_COVERED.message)
-        if isinstance(covered, Problem):
-            raise Refused(self._link.clock.fresh_key(), covered)
+        if problem:
+            raise Refused(self._link.clock.fresh_key(), problem)
 
     async def keep_on_disconnect(self) -> Outcome:
         """Undoes `cancel_on_disconnect`, by disarming this client's switch. Until `finalize` the clients of a
@@ -195,13 +226,15 @@ class Sender(Reader):
             self._shared.tasks.add(switch.renewer)
             switch.renewer.add_done_callback(self._shared.tasks.discard)
 
-    async def _covered_key(self, given: UUID | None = None) -> UUID | Problem:
+    async def _covered(self, key: UUID | None, until_s: float) -> Problem | None:
+        """Waits until the switch covers that key, or else a fresh one. It says why if it gives up."""
+        until_s = min(until_s, asyncio.get_running_loop().time() + self._link.options.patience_s)
         try:
-            async with asyncio.timeout(self._link.options.patience_s):
+            async with asyncio.timeout_at(until_s):
                 while switch := self._switch:
-                    key = await switch.covered_key(given)
+                    problem = await switch.covered(key)
                     if switch is self._switch:
-                        return key
+                        return problem
         except TimeoutError:
             return _NOT_COVERED
-        return given or self._link.clock.fresh_key()
+        return None

@@ -1,8 +1,10 @@
 """The venue's clock, the keys made from it, and the waits between retries."""
 
+import itertools
 import random
 import secrets
 import time
+from collections.abc import Iterator
 from uuid import UUID
 
 KEY_LIFETIME_MS = 10_000
@@ -12,6 +14,8 @@ KEY_FUTURE_MS = 1_000
 _TOLERANCE_MS = KEY_FUTURE_MS // 2
 # Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
 _MOST_AHEAD_MS = KEY_LIFETIME_MS // 2
+# More messages than a client can send while their keys last.
+_RESERVED_KEYS = 1 << 28
 _VERSION_AND_VARIANT = 0x7 << 76 | 0b10 << 62
 
 
@@ -62,6 +66,12 @@ class Clock:
                 now << 80 | _VERSION_AND_VARIANT | secrets.randbits(12) << 64 | secrets.randbits(61)
             )
         return UUID(int=self._last_key)
+
+    def reserve_keys(self) -> Iterator[UUID]:
+        """Rising keys of this moment, which are below every key that is made later."""
+        first = self.fresh_key().int
+        self._last_key += _RESERVED_KEYS
+        return (UUID(int=key) for key in itertools.count(first))
 
 
 class Backoff:

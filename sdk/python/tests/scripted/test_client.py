@@ -445,3 +445,13 @@ async def test_a_number_that_json_would_turn_into_null_is_refused(tmp_path: Path
         for action in (tw.DeadMan(nan), tw.CancelAll(account=nan), tw.Place(order)):
             with pytest.raises(ValueError, match=r"`(at_ms|account|deadline_ms)` is nan"):
                 await sender.submit(action)
+
+
+async def test_a_malformed_message_among_many_is_refused_and_the_others_keep_their_fates(
+    tmp_path: Path,
+) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        sending = asyncio.create_task(sender.execute_all([tw.CancelAll(), tw.DeadMan(float("nan"))]))
+        await peer.judge({"type": "expired"})
+        assert [type(it) for it in await sending] == [tw.Expired, tw.Refused]

@@ -31,11 +31,22 @@ def fits(pattern: Any, value: Any) -> bool:
     match pattern, value:
         case {"not": other}, _:
             return not fits(other, value)
+        case {"below": bound}, str():
+            return bool(value < bound)
         case dict(), dict():
             return all(fits(it, value.get(name)) for name, it in pattern.items())
         case list(), list():
             return len(pattern) == len(value) and all(map(fits, pattern, value))
     return bool(pattern == value)
+
+
+def shown(result: Any) -> Any:
+    if isinstance(result, list):
+        return [shown(it) for it in result]
+    if isinstance(result, tw.TidewaterError):
+        problem = getattr(result, "problem", None)
+        return {"failure": FAILURES[type(result)], "code": problem and problem.code}
+    return msgspec.to_builtins(result)
 
 
 class Asked(NamedTuple):
@@ -138,11 +149,10 @@ class Player:
 
     async def call(self, verb: str, name: str, first: Any, second: Any) -> None:
         try:
-            result = msgspec.to_builtins(await self.act(verb, name, first, second))
+            result = await self.act(verb, name, first, second)
         except tw.TidewaterError as error:
-            problem = getattr(error, "problem", None)
-            result = {"failure": FAILURES[type(error)], "code": problem and problem.code}
-        self.results[name].append(result)
+            result = error
+        self.results[name].append(shown(result))
 
     async def act(self, verb: str, name: str, first: Any, second: Any) -> Any:
         """One of the client's verbs."""
@@ -153,6 +163,8 @@ class Player:
                 pending = await sender.submit(msgspec.convert(first, tw.actions.Action), key=key)
                 self.terms[name] = f'"{pending.key}"'
                 return await pending
+            case "execute_all":
+                return await self.owner.execute_all(msgspec.convert(first, list[tw.actions.Action]))
             case "read":
                 return await self.owner.book("A")
             case "subscribe":
@@ -177,7 +189,9 @@ async def test_the_scenario_passes(tmp_path: Path, title: str) -> None:
         venue.crowd.append(agent.public_key)
         venue.is_finalized = options.get("finalized", True)
         owner, peer = await venue.login(
-            gateways=venue.options.gateways[: options.get("gateways", 1)], **spans
+            gateways=venue.options.gateways[: options.get("gateways", 1)],
+            window=options.get("window", 1024),
+            **spans,
         )
         player = Player(venue, owner, await venue.client.login(agent), peer)
         try:

@@ -24,8 +24,15 @@ const isObject = (value: unknown): value is Record<string, unknown> =>
 function fits(pattern: unknown, value: unknown): boolean {
   if (!isObject(pattern)) return pattern === (value ?? null);
   if ("not" in pattern) return !fits(pattern.not, value);
+  if ("below" in pattern) return typeof value === "string" && value < String(pattern.below);
   if (!isObject(value) || (Array.isArray(pattern) && pattern.length !== value.length)) return false;
   return Object.entries(pattern).every(([name, it]) => fits(it, value[name]));
+}
+
+function failed(error: unknown): object {
+  if (!(error instanceof TidewaterError)) throw error;
+  const hasProblem = error instanceof Refused || error instanceof QueryFailed;
+  return { failure: FAILURES[error.name], code: hasProblem ? error.problem.code : null };
 }
 
 class Player {
@@ -112,11 +119,7 @@ class Player {
         break;
       default:
         void this.act(verb, name, first, second)
-          .catch((error: unknown) => {
-            if (!(error instanceof TidewaterError)) throw error;
-            const hasProblem = error instanceof Refused || error instanceof QueryFailed;
-            return { failure: FAILURES[error.name], code: hasProblem ? error.problem.code : null };
-          })
+          .catch(failed)
           .then((value) => results.push({ name, value }));
         await pass(0);
     }
@@ -141,6 +144,10 @@ class Player {
         const pending = await sender.submit(first as api.Action, { key: this.terms.get(name)?.slice(1, -1) });
         this.terms.set(name, `"${pending.key}"`);
         return pending.outcome();
+      }
+      case "execute_all": {
+        const fates = await this.owner.executeAll(first as api.Action[]);
+        return fates.map((it) => (it instanceof TidewaterError ? failed(it) : it));
       }
       case "read":
         return this.owner.book("A");
@@ -167,6 +174,7 @@ interface Settings {
   retry_for_ms?: number;
   patience_ms?: number;
   silence_ms?: number;
+  window?: number;
   finalized?: boolean;
 }
 
@@ -180,6 +188,7 @@ for (const scenario of files.flatMap((file) => read(file).split("== ").slice(1))
       retryForMs: it.retry_for_ms,
       patienceMs: it.patience_ms,
       silenceMs: it.silence_ms ?? 60_000,
+      window: it.window,
     };
     const [owner, client] = await venue.login(it.gateways, spans);
     const player = new Player(venue, owner, await soon(client.login(signer("6"))));

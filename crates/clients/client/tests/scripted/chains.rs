@@ -174,11 +174,9 @@ async fn a_cancel_finds_the_order_before_a_link_that_the_switch_holds_back() {
         assert!(futures_util::poll!(arming).is_pending());
         peer.judge(verdict).await;
         let key = sender.client().fresh_key();
-        let mut link = Box::pin(sender.submit_under(key, replacing(RESTING)));
+        let link = sender.submit_under(key, replacing(RESTING)).await;
         if is_refused {
-            link.as_mut().await.await.unwrap_err();
-        } else {
-            assert!(futures_util::poll!(&mut link).is_pending());
+            link.await.unwrap_err();
         }
         assert_cancel_takes(&sender, &mut peer, key, RESTING).await;
     }

@@ -35,10 +35,10 @@ async fn an_order_that_the_switch_would_miss_waits_and_a_cancel_does_not() {
     let mut venue = Venue::of(1, 0).await;
     let (sender, mut peer) = venue.login().await;
     let at = arm(&sender, &mut peer).await;
-    let mut late = Box::pin(sender.submit_under(Key::new(at, 0), quote()));
-    assert!(futures_util::poll!(&mut late).is_pending());
+    sender.submit_under(Key::new(at, 0), quote()).await;
     for (key, action) in [(Key::new(at - 1, 0), quote()), (Key::new(at, 1), CANCEL)] {
-        assert!(futures_util::poll!(Box::pin(sender.submit_under(key, action))).is_ready());
+        sender.submit_under(key, action).await;
+        assert_eq!(peer.judge(RAN).await.key, key);
     }
 }
 
@@ -54,9 +54,8 @@ async fn the_switch_is_renewed_until_it_is_disarmed() {
     while time_of(&peer.judge(RAN).await) < first + 100 {}
     let answer = async { while peer.judge(RAN).await.action != (Action::DeadMan { at: None }) {} };
     assert_eq!(tokio::join!(sender.keep_on_disconnect(), answer).0, Ok(DONE));
-    assert!(
-        futures_util::poll!(Box::pin(sender.submit_under(Key::new(first + 60_000, 0), quote()))).is_ready()
-    );
+    let order = sender.submit_under(Key::new(first + 60_000, 0), quote()).await;
+    while peer.judge(RAN).await.key != order.key() {}
 }
 
 #[tokio::test]
@@ -93,12 +92,12 @@ async fn the_switch_holds_back_a_saved_key_and_a_second_logins_order() {
     let (sender, mut peer) = venue.login().await;
     let at = arm(&sender, &mut peer).await;
     let sibling = sender.client().login(SigningKey::from_bytes(&[1; 32])).await.unwrap();
-    let waits = [
-        futures_util::poll!(Box::pin(sender.resubmit(Key::new(at, 0), quote()))).is_pending(),
-        futures_util::poll!(Box::pin(sibling.submit_under(Key::new(at, 1), quote()))).is_pending(),
-        futures_util::poll!(Box::pin(sibling.resubmit(Key::new(at - 1, 0), quote()))).is_pending(),
-    ];
-    assert_eq!(waits, [true, true, false]);
+    sender.resubmit(Key::new(at, 0), quote()).await;
+    sibling.submit_under(Key::new(at, 1), quote()).await;
+    sibling.resubmit(Key::new(at - 1, 0), quote()).await;
+    assert_eq!(peer.judge(RAN).await.key, Key::new(at - 1, 0));
+    sender.submit(CANCEL).await;
+    assert_eq!(peer.judge(RAN).await.action, CANCEL);
 }
 
 #[tokio::test]

@@ -77,6 +77,9 @@ fn catalog() -> Catalog {
 fn fits(pattern: &Value, value: &Value) -> bool {
     match (pattern, value) {
         _ if let Some(other) = pattern.get("not") => !fits(other, value),
+        _ if let Some(bound) = pattern.get("below") => {
+            value.as_str().is_some_and(|it| Some(it) < bound.as_str())
+        }
         (Value::Object(fields), Value::Object(_)) => fields.iter().all(|(name, it)| fits(it, &value[name])),
         (Value::Array(all), Value::Array(items)) => {
             all.len() == items.len() && all.iter().zip(items).all(|(it, item)| fits(it, item))
@@ -161,6 +164,7 @@ impl Player {
         venue.options.retry_for = span("retry_for_ms", venue.options.retry_for);
         venue.options.patience = span("patience_ms", venue.options.patience);
         venue.options.silence = span("silence_ms", venue.options.silence);
+        venue.options.window = options["window"].as_u64().map_or(venue.options.window, |it| it as usize);
         venue.is_finalized.store(options["finalized"] != false, Relaxed);
         let [owner, agent] = [1, 2].map(|it| SigningKey::from_bytes(&[it; 32]));
         venue.crowd.lock().unwrap().push(tidewater_types::PublicKey(agent.verifying_key().to_bytes()));
@@ -304,9 +308,14 @@ impl Player {
 /// One of the client's verbs.
 async fn act(sender: Sender, verb: String, values: Value, call: Call) {
     let catalog = catalog();
+    let action_of = |it: &Value| from_value::<api::Action>(it.clone()).unwrap().resolve(&catalog).unwrap();
     let result = match &*verb {
+        "execute_all" => {
+            let actions: Vec<_> = values[0].as_array().unwrap().iter().map(action_of).collect();
+            sender.execute_all(actions).await.into_iter().map(fate).collect()
+        }
         "submit" => {
-            let action = from_value::<api::Action>(values[0].clone()).unwrap().resolve(&catalog).unwrap();
+            let action = action_of(&values[0]);
             let pending = match call.key() {
                 Some(key) => sender.resubmit(key, action).await,
                 None => sender.submit(action).await,

@@ -260,12 +260,12 @@ async fn act_on_one_connection(
         let client = client.clone();
         async move {
             let sender = client.login(secret.key(signer.number)).await?;
-            sender
-                .execute_all(actions)
+            // Unlike `execute_all`, this gives each action its full time, however long the list is.
+            let sent: Vec<_> = stream::iter(actions).then(|action| sender.submit(action)).collect().await;
+            stream::iter(sent)
+                .then(async |pending| anyhow::Ok(pending.await?.effect))
+                .try_collect::<Vec<_>>()
                 .await
-                .into_iter()
-                .map(|fate| Ok(fate?.effect))
-                .collect::<Result<Vec<_>>>()
         }
     });
     stream::iter(tasks).buffered(BATCH / 4).try_concat().await
