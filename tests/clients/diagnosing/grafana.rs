@@ -6,8 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use tidewater_cluster::Target;
-use tidewater_types::{GatewayId, NodeId, Side, TimeInForce};
+use tidewater_types::{Side, TimeInForce};
 use tokio::time::sleep;
 
 use super::requote;
@@ -64,12 +63,7 @@ async fn every_query_of_the_dashboard_returns_numbers() {
         assert!(start.elapsed() < Duration::from_secs(180), "these return nothing: {queries:#?}");
         drop(bob.submit(order(BOB, Side::Buy, MARK - 500, TimeInForce::ImmediateOrCancel)).await);
         drop(bob.submit(tidewater_types::Action::Cancel { order: bob.client().fresh_key() }).await);
-        // A gateway is listed only once it has been waited for.
-        let gateway = Target::Node(NodeId::Gateway(GatewayId(2)));
-        venue.cluster.pause(gateway).unwrap();
-        sleep(Duration::from_millis(200)).await;
-        venue.cluster.resume(gateway).unwrap();
-        sleep(Duration::from_millis(1_300)).await;
+        sleep(Duration::from_millis(1_500)).await;
         queries.retain(|query| has_numbers(&address, query) != Some(true));
     }
 }

@@ -176,7 +176,8 @@ impl Gateways {
 
     pub fn report(&self, status: &mut Status) {
         status.add("late_gateways", &[], (self.all.len() - self.awaited().count()) as f64);
-        for (&id, gateway) in self.all.iter().filter(|(_, gateway)| gateway.awaited_us > 0) {
+        // From zero, since Prometheus sees no rise in a counter's first value.
+        for (&id, gateway) in &self.all {
             let name = NodeId::Gateway(id).to_string();
             status.add("gateway_wait_seconds_total", &[("gateway", &name)], gateway.awaited_us as f64 / 1e6);
         }
@@ -218,6 +219,25 @@ mod tests {
             held.extend(lowest.is_some_and(|it| it < height(ms, 10)).then_some(ms));
         }
         (held, gateways.all.iter().filter(|(_, it)| it.is_slow).map(|(id, _)| id.0).collect())
+    }
+
+    #[test]
+    fn each_gateways_wait_is_counted_from_zero() {
+        let (mut gateways, timers) = (Gateways::default(), Timers::new(2_000, 24_000));
+        let mut waits_after = |from_ms: u64, lag_ms: u64| {
+            for ms in from_ms..from_ms + 100 {
+                for (id, lag_ms) in [(0, lag_ms), (1, 0), (2, 0)] {
+                    gateways.note(1_000 * ms, GatewayId(id), Some(Height((ms - lag_ms) / 25)));
+                }
+                gateways.lowest(1_000 * ms, &timers, &mut Outbox::default());
+            }
+            let mut status = Status::default();
+            gateways.report(&mut status);
+            let waits = status.metrics.iter().filter(|it| it.name == "gateway_wait_seconds_total");
+            Vec::from_iter(waits.map(|it| it.value > 0.0))
+        };
+        assert_eq!(waits_after(1_000, 0), [false; 3]);
+        assert_eq!(waits_after(1_100, 20), [true, false, false]);
     }
 
     #[test]
