@@ -20,6 +20,10 @@ pub enum Fix {
     LeverageNeedsGrant,
     /// While a holder floods with takes that are being cut, nobody may pass its share because the venue seems to have room.
     FloodLeavesNoRoom,
+    /// A stale market opens only at a price that most oracles have borne out since it went stale.
+    MajorityEndsStaleness,
+    /// A message that disarms all of a sender's switches is `Superseded` if a greater key keeps one armed.
+    DisarmingNamesWhatItLeft,
 }
 
 impl Fix {
@@ -32,7 +36,11 @@ impl Fix {
             | Self::NewMarketIsStale
             | Self::FiredStopGivesWayLast
             | Self::OperatorRecallsRules4 => Rules::V6,
-            Self::GrantsHaveBudgets | Self::LeverageNeedsGrant | Self::FloodLeavesNoRoom => Rules::V7,
+            Self::GrantsHaveBudgets
+            | Self::LeverageNeedsGrant
+            | Self::FloodLeavesNoRoom
+            | Self::MajorityEndsStaleness
+            | Self::DisarmingNamesWhatItLeft => Rules::V7,
         }
     }
 }

@@ -25,8 +25,8 @@ impl Access {
         self.senders.set_dead_man(sender, key, switch, latest_heeded)
     }
 
-    pub fn disarm_clients(&mut self, sender: SenderId, key: Key) {
-        self.senders.disarm_clients(sender, key);
+    pub fn disarm_clients(&mut self, sender: SenderId, key: Key, latest_heeded: UnixMillis) {
+        self.senders.disarm_clients(sender, key, latest_heeded);
     }
 
     /// Disarms and returns the due switch whose turn it is.

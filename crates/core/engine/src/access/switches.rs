@@ -37,9 +37,9 @@ impl Senders {
         Ok(())
     }
 
-    /// Disarms the clients' switches that smaller keys have set, and bars those on their way.
-    pub fn disarm_clients(&mut self, sender: SenderId, key: Key) {
-        self.disarm_clients_if(sender, |row| row.key < key);
+    /// Disarms the clients' switches whose keys do not overtake this one, and bars those on their way.
+    pub fn disarm_clients(&mut self, sender: SenderId, key: Key, latest_heeded: UnixMillis) {
+        self.disarm_clients_if(sender, |row| row.key < key || row.key.created() > latest_heeded);
         self.clients.put(SwitchRow { sender, client: 0, at: None, key });
     }
 

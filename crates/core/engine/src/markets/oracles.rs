@@ -3,11 +3,16 @@
 //! It is as far from the mark as most of all oracles have gone, and as old as the newest price that completes a majority. So
 //! fewer than half of them can neither take it outside the others' prices, nor keep a market open, nor close one. Oracles that
 //! lie far apart on both sides of the mark do not bear it out.
+//!
+//! A stale mark may be far from the truth, and so may any price on the way there. So a stale market heeds only the prices that
+//! have come since it went stale, and only once they lie near each other.
 
 use std::cmp::Reverse;
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::fixes::Fix;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Key, MarketId, Price, Rejection, SenderId, UnixMillis};
 
 use super::Markets;
@@ -39,10 +44,9 @@ impl Market {
         self.prices.votes.iter().find(|it| it.oracle == oracle)
     }
 
-    /// The fresh prices in rising order, and their date. `None` unless they are a majority.
-    fn poll(&self, majority: usize, lags: &Lags, now: UnixMillis) -> Option<(Vec<Price>, Moment)> {
-        let is_fresh = |vote: &&Vote| now.saturating_sub(vote.ran) <= ORACLE_STALE_MS;
-        let mut votes: Vec<&Vote> = self.prices.votes.iter().filter(is_fresh).collect();
+    /// The prices that ran at or after `since` in rising order, and their date. `None` unless they are a majority.
+    fn poll(&self, majority: usize, lags: &Lags, since: UnixMillis) -> Option<(Vec<Price>, Moment)> {
+        let mut votes: Vec<&Vote> = self.prices.votes.iter().filter(|vote| vote.ran >= since).collect();
         let mut by_majority = |time: &dyn Fn(&Vote) -> UnixMillis| {
             votes.sort_unstable_by_key(|vote| Reverse(time(vote)));
             votes.get(majority - 1).map(|vote| time(vote))
@@ -52,12 +56,17 @@ impl Market {
         Some((votes.iter().map(|vote| vote.price).collect(), as_of))
     }
 
-    fn follow_votes(&mut self, majority: usize, lags: &Lags, now: UnixMillis) {
-        let Some((prices, as_of)) = self.poll(majority, lags, now) else { return };
+    fn follow_votes(&mut self, majority: usize, lags: &Lags, now: UnixMillis, rules: Rules) {
+        let is_opening = rules.has(Fix::MajorityEndsStaleness) && self.is_stale(now);
+        let went_stale = if is_opening { self.prices.marked_at + ORACLE_STALE_MS + 1 } else { 0 };
+        let since = now.saturating_sub(ORACLE_STALE_MS).max(went_stale);
+        let Some((prices, as_of)) = self.poll(majority, lags, since) else { return };
         let (low_middle, high_middle) = (prices[(prices.len() - 1) / 2], prices[prices.len() / 2]);
         let (at_least, at_most) = (prices[prices.len() - majority], prices[majority - 1]);
         let price = self.mark.clamp(at_least, at_most);
-        if price != self.mark || self.is_near(at_least, high_middle) && self.is_near(low_middle, at_most) {
+        let is_borne_out = self.is_near(at_least, high_middle) && self.is_near(low_middle, at_most);
+        // An open market must follow a slide that its oracles read at different moments.
+        if is_borne_out || price != self.mark && !is_opening {
             self.offer(Reading { price, as_of }, now);
         } else {
             self.withdraw_pending(as_of, now);
@@ -95,8 +104,13 @@ impl Markets {
         Ok(())
     }
 
-    /// Under rules 4, a market in which no position `is_held` takes any price at once.
-    pub fn take_price(&mut self, id: MarketId, vote: Vote, clock: &Clock) -> Result<(), Rejection> {
+    pub fn take_price(
+        &mut self,
+        id: MarketId,
+        vote: Vote,
+        clock: &Clock,
+        rules: Rules,
+    ) -> Result<(), Rejection> {
         let market = self.listed(id)?;
         market.check_mark(vote.price)?;
         let newest = market.vote_of(vote.oracle).map_or(Key::default(), |it| it.key);
@@ -118,7 +132,7 @@ impl Markets {
         self.change(id, |market| {
             market.prices.votes.retain(|it| it.oracle != vote.oracle);
             market.prices.votes.push(vote);
-            market.follow_votes(majority, &lags, clock.now());
+            market.follow_votes(majority, &lags, clock.now(), rules);
         });
         self.lags = lags;
         if self[id].has_jumped_from(mark) {

@@ -78,7 +78,7 @@ impl Engine {
         let mut refused = Vec::new();
         for (place, &(market, price)) in prices.iter().enumerate() {
             let vote = Vote { oracle, price, key, ran: self.clock.now() };
-            if let Err(reason) = self.markets.take_price(market, vote, &self.clock) {
+            if let Err(reason) = self.markets.take_price(market, vote, &self.clock, self.block.rules()) {
                 let place = place.try_into().unwrap_or(u16::MAX);
                 self.block.explain(name_of(entry), gateway, Detail::PriceRefused { place, market, reason });
                 refused.push((market, reason));

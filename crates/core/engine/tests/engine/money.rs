@@ -19,6 +19,7 @@ mod search;
 mod sharing;
 mod stale;
 mod top_ups;
+mod wide_account;
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;

@@ -94,15 +94,34 @@ fn a_client_disarms_only_its_own_switch() {
 
 #[test]
 fn a_plain_message_disarms_all_that_was_set_before_it() {
+    for (rules, effect) in
+        [(Rules::V6, Effect::Done), (Rules::NEWEST, Effect::Rejected(Rejection::Superseded))]
+    {
+        let mut maker = Maker::under(rules);
+        maker.set(7, Some(100));
+        maker.rest_bid();
+        let (late, disarm) =
+            (maker.setting(8, Some(100)), maker.venue.entry(maker.sender, Action::DeadMan { at: None }));
+        maker.set(9, Some(200));
+        assert_eq!(maker.run(disarm), effect);
+        assert_eq!(maker.run(late), Effect::Rejected(Rejection::Superseded));
+        assert_eq!([200, 1].map(|ms| maker.orders_after(ms)), [1, 0]);
+    }
+}
+
+#[test]
+fn a_plain_message_that_is_done_has_left_no_switch_armed() {
     let mut maker = Maker::new();
     maker.set(7, Some(100));
+    maker.set(0, Some(100));
     maker.rest_bid();
-    let (late, disarm) =
-        (maker.setting(8, Some(100)), maker.venue.entry(maker.sender, Action::DeadMan { at: None }));
-    maker.set(9, Some(200));
-    assert_eq!(maker.run(disarm), Effect::Done);
-    assert_eq!(maker.run(late), Effect::Rejected(Rejection::Superseded));
-    assert_eq!([200, 1].map(|ms| maker.orders_after(ms)), [1, 0]);
+    let disarm = maker.venue.entry(maker.sender, Action::DeadMan { at: None });
+    // Neither a later client that has left, nor another sender's switch, stands in its way.
+    maker.set(8, Some(100));
+    maker.set(8, None);
+    let (other, _) = maker.venue.open(DOLLAR);
+    maker.venue.run(other, ClientSwitch { client: 7, at: Some(maker.venue.now + 100) }.into());
+    assert_eq!((maker.run(disarm), maker.orders_after(200)), (Effect::Done, 1));
 }
 
 #[test]

@@ -190,6 +190,8 @@ impl Exchange {
                     self.disarmed_all.insert(sender, key);
                     let switches = self.dead_men.range_mut((sender, 0)..=(sender, u32::MAX));
                     switches.filter(|(_, it)| it.0 < key).for_each(|(_, it)| it.1 = None);
+                    let mut left = self.dead_men.range((sender, 0)..=(sender, u32::MAX));
+                    ensure(left.all(|(_, it)| it.1.is_none()), Superseded)?;
                 }
             }
             Action::ClientDeadMan(it) => self.set_switch((sender, it.0.client), key, it.0.at)?,

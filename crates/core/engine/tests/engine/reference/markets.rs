@@ -323,9 +323,13 @@ impl Exchange {
                 self.controls.ages.entry(sender).or_default().entry(now / 10_000).or_insert(i128::MAX);
             *least = (i128::from(now) - i128::from(key.created())).min(*least);
         }
-        if let Some((price, ran, made)) =
-            agreed(&market.votes, &self.oracles, &self.controls.ages, (market.mark, market.leverage), now)
-        {
+        if let Some((price, ran, made)) = agreed(
+            &market.votes,
+            &self.oracles,
+            &self.controls.ages,
+            (market.mark, market.leverage, market.priced_at),
+            now,
+        ) {
             market.heard_at = price.map_or(market.heard_at, |_| ran);
             market.hear(price, now, made);
         }

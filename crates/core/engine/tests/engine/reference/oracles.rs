@@ -15,10 +15,12 @@ pub fn agreed(
     votes: &Votes,
     oracles: &BTreeMap<SenderId, bool>,
     ages: &Ages,
-    (mark, leverage): (i128, i128),
+    (mark, leverage, priced_at): (i128, i128, u64),
     now: u64,
 ) -> Option<(Option<i128>, u64, u64)> {
-    let fresh = oracles.keys().filter_map(|it| votes.get(it)).filter(|it| now - it.2 <= 30_000);
+    let was_stale = |at: u64| at > priced_at.saturating_add(30_000);
+    let is_heeded = |ran: u64| now - ran <= 30_000 && was_stale(ran) >= was_stale(now);
+    let fresh = oracles.keys().filter_map(|it| votes.get(it)).filter(|it| is_heeded(it.2));
     let electors = oracles.values().filter(|&&counts| counts).count();
     let latest = |times: Vec<u64>| {
         times
@@ -29,7 +31,7 @@ pub fn agreed(
     };
     let ran = latest(fresh.clone().map(|it| it.2).collect())?;
     let lag = |oracle| ages.get(oracle).and_then(|it| it.values().rev().take(2).min().copied()).unwrap_or(0);
-    let voters = votes.iter().filter(|(oracle, it)| oracles.contains_key(oracle) && now - it.2 <= 30_000);
+    let voters = votes.iter().filter(|(oracle, it)| oracles.contains_key(oracle) && is_heeded(it.2));
     let made = latest(
         voters
             .map(|(oracle, it)| (i128::from(it.1.created()) + lag(oracle)).min(u64::MAX.into()) as u64)
@@ -47,10 +49,12 @@ pub fn agreed(
         prices = prices[1..prices.len() - 1].to_vec();
     }
     let are_near = |low: i128, high: i128| (high - low) * 4 * leverage <= high;
+    let is_split = !are_near(up, prices[prices.len() - 1]) || !are_near(prices[0], down);
     let price = match () {
+        () if is_split && was_stale(now) => None,
         () if up > mark => Some(up),
         () if down < mark => Some(down),
-        () => (are_near(up, prices[prices.len() - 1]) && are_near(prices[0], down)).then_some(mark),
+        () => (!is_split).then_some(mark),
     };
     Some((price, ran, made))
 }

@@ -61,3 +61,39 @@ fn a_minority_neither_moves_nor_reopens_a_market_in_any_order_of_arrival() {
         }
     }
 }
+
+#[test]
+fn a_minority_between_a_stale_mark_and_the_truth_opens_no_market_in_any_order_of_arrival() {
+    let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+    for count in (3..=9).cycle().take(70) {
+        for (truth, lie) in [(7_000, 9_999), (7_000, 8_000), (20_000, 10_050)] {
+            let (mut venue, oracles) = lapsed(count);
+            let mut prices = Vec::from_iter((0..count).map(|at| if at <= count / 2 { truth } else { lie }));
+            prices.shuffle(rng);
+            // Each takes a turn every 3 s, which outlasts the wait of a far price.
+            for (&oracle, &cents) in oracles.iter().zip(&prices).cycle().take(2 * count) {
+                venue.wait(3_000 / count as u64);
+                let mark = say(&mut venue, oracle, cents);
+                assert_eq!(venue.engine.status().stale.contains(&A), mark != truth, "{mark} of {prices:?}");
+            }
+            assert!(!venue.engine.status().stale.contains(&A), "{prices:?}");
+        }
+    }
+}
+
+#[test]
+fn a_price_from_before_a_market_went_stale_does_not_help_to_open_it() {
+    let (mut venue, oracles) = lapsed(3);
+    for &oracle in &oracles {
+        venue.wait(5_000);
+        say(&mut venue, oracle, 10_000);
+    }
+    venue.wait(26_000);
+    for (&oracle, cents) in oracles.iter().zip([9_999, 7_000, 7_000]) {
+        assert_eq!(say(&mut venue, oracle, cents), 10_000);
+        assert!(venue.engine.status().stale.contains(&A));
+    }
+    venue.wait(1_000);
+    oracles.iter().zip([9_999, 7_000, 7_000]).for_each(|(&oracle, cents)| _ = say(&mut venue, oracle, cents));
+    assert_eq!(audit(&venue.engine).markets[0].mark, Price(7_000));
+}
