@@ -10,6 +10,7 @@ mod interrupted;
 #[path = "../last_release/mod.rs"]
 mod last_release;
 mod power_cut;
+mod recall;
 mod restored;
 #[path = "../room/mod.rs"]
 mod room;

@@ -21,7 +21,7 @@ use crate::{ALICE, folder, remove, succeed, trade_on, verify_from_genesis};
 const NODES: [&str; 2] = ["executor-0", "follower-0"];
 
 /// These releases promise that no start follows the wall clocks far unasked, and the folders were recorded long ago.
-async fn confirm_the_clock(venue: &Venue, folder: &Path) {
+pub async fn confirm_the_clock(venue: &Venue, folder: &Path) {
     let waits = |it: &tidewater_cluster::Report| {
         it.status.waiting_for.as_ref().is_some_and(|it| it.contains("set-clock"))
     };

@@ -54,9 +54,10 @@ pub enum Command {
     },
 }
 
-/// Runs `operator recall` on the venue of this folder.
+/// Recalls what the kept blocks of this folder's venue show, and guesses nothing.
 pub fn recall(dir: PathBuf) -> anyhow::Result<()> {
-    let recall = async { operator::recall::run(&Venue::in_folder(dir).login("operator").await?).await };
+    let recall =
+        async { operator::recall::run(&Venue::in_folder(dir).login("operator").await?, false).await };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(recall)
 }
 

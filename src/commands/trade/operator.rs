@@ -69,7 +69,7 @@ pub enum Command {
         #[arg(long, value_parser = reference::parse)]
         reference: String,
     },
-    /// Tell the venue what release 0.4.0 did not note of its payments and stops. `finalize` runs this by itself
+    /// Tell the venue what release 0.4.0 did not note of its payments and stops. Run it if `finalize` says so, and only on a venue that once ran 0.4.0 or older
     Recall,
     /// List a market
     ListMarket {
@@ -258,7 +258,7 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
             };
             Action::ListMarket { spec }
         }
-        Command::Recall => return recall::run(&session).await.map(|()| ExitCode::SUCCESS),
+        Command::Recall => return recall::run(&session, true).await.map(|()| ExitCode::SUCCESS),
         Command::Halt { market } => Action::Halt { market },
         Command::Resume { market } => Action::Resume { market },
         Command::ReduceOnly { market } => Action::ReduceOnly { market },

@@ -19,14 +19,37 @@ use crate::commands::trade::session::Session;
 
 const ACCOUNTS_AT_ONCE: usize = 16;
 
-pub async fn run(session: &Session) -> Result<()> {
-    let stops = old_stops(session).await?.into_iter().map(|it| Admin::RecallStop(Delimited(it)));
+/// What the blocks say of a resting reduce-only order that the engine takes for a plain one.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    Plain,
+    Stop,
+    /// Its block was not kept, and the state does not say under which rules it came to rest.
+    Unknown,
+}
+
+/// With `ran_old_rules`, the operator has said that the venue once ran rules 4 or older. An order of unknown origin is then taken
+/// for a stop, since to spare a plain order does less harm than to lose a stop. In any other venue it can only be a plain one.
+pub async fn run(session: &Session, ran_old_rules: bool) -> Result<()> {
+    let orders = unnoted_orders(session).await?;
+    let is_stop = |origin| origin == Origin::Stop || origin == Origin::Unknown && ran_old_rules;
+    let stops = orders.iter().filter(|it| is_stop(it.1)).map(|it| Admin::RecallStop(Delimited(it.0)));
     let stops = send(session, stops).await?;
     let references = odd_references(session).await?.into_iter().map(|it| Admin::RecallPayment(Delimited(it)));
     let payments = send(session, references).await?;
     print(format_args!(
         "Recalled from rules 4 and older: {stops} resting stops, and {payments} payments with odd references."
     ))?;
+    match orders.iter().filter(|it| it.1 == Origin::Unknown).count() {
+        0 => {}
+        unknown if ran_old_rules => remark(format_args!(
+            "The blocks of {unknown} resting reduce-only orders were not kept, so those were taken for stops."
+        )),
+        unknown => remark(format_args!(
+            "The blocks of {unknown} resting reduce-only orders were not kept. If this venue has ever run release 0.4.0 or \
+             older, they may be stops: now run `tidewater operator recall`, so that no dead-man switch removes them."
+        )),
+    }
     Ok(())
 }
 
@@ -79,43 +102,45 @@ async fn odd_references(session: &Session) -> Result<Vec<String>> {
     Ok(references)
 }
 
-async fn old_stops(session: &Session) -> Result<Vec<OrderRef>> {
+async fn unnoted_orders(session: &Session) -> Result<Vec<(OrderRef, Origin)>> {
     let Answer::Audit(audit) = session.sender.query(Query::Audit).await? else { bail!(Error::WrongAnswer) };
     // No reduce-only order rests without a position.
     let holders =
         (0..).map(AccountId).zip(&audit.accounts).filter(|(_, (_, positions))| !positions.is_empty());
-    let found = stream::iter(holders).map(|(account, _)| old_stops_of(session, account));
+    let found = stream::iter(holders).map(|(account, _)| unnoted_orders_of(session, account));
     found.buffer_unordered(ACCOUNTS_AT_ONCE).try_concat().await
 }
 
-async fn old_stops_of(session: &Session, account: AccountId) -> Result<Vec<OrderRef>> {
-    let (mut stops, mut after) = (Vec::new(), None);
+async fn unnoted_orders_of(session: &Session, account: AccountId) -> Result<Vec<(OrderRef, Origin)>> {
+    let (mut found, mut after) = (Vec::new(), None);
     loop {
         let query = Query::FullWorkingOrders { account, after };
         let Answer::FullWorkingOrders { orders, more, fired, .. } = session.sender.query(query).await? else {
             bail!(Error::WrongAnswer)
         };
         for order in orders.iter().filter(|it| it.open.reduce_only).map(|it| it.open.order) {
-            if fired.iter().all(|(known, _)| *known != order) && may_be_stop(session, account, order).await? {
-                stops.push(order);
+            if fired.iter().all(|(known, _)| *known != order) {
+                found.push((order, origin(session, account, order).await?));
             }
         }
         after = orders.last().map(|it| it.open.order);
         if !more {
-            return Ok(stops);
+            return Ok(found);
         }
     }
 }
 
-/// An order whose block was not kept may be one. To spare a plain order does less harm than to lose a stop.
-async fn may_be_stop(session: &Session, account: AccountId, order: OrderRef) -> Result<bool> {
+async fn origin(session: &Session, account: AccountId, order: OrderRef) -> Result<Origin> {
     let query = PastQuery::FullOrders { account, which: Which::Named(order), span: Span::default() };
     match session.sender.query(Query::Past(query)).await {
-        Ok(Answer::Past(PastAnswer::FullOrders(page))) => {
-            Ok(page.rows.first().map_or(page.incomplete, |row| row.item.trigger.is_some()))
-        }
+        Ok(Answer::Past(PastAnswer::FullOrders(page))) => Ok(match page.rows.first() {
+            Some(row) if row.item.trigger.is_some() => Origin::Stop,
+            None if page.incomplete => Origin::Unknown,
+            _ => Origin::Plain,
+        }),
         Ok(_) => bail!(Error::WrongAnswer),
-        Err(Error::Query(QueryError::NotFound)) => Ok(false),
+        Err(Error::Query(QueryError::NotFound)) => Ok(Origin::Plain),
+        Err(Error::Query(QueryError::TooOld)) => Ok(Origin::Unknown),
         Err(error) => Err(error.into()),
     }
 }
