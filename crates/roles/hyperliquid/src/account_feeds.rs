@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Record};
-use tidewater_types::client::{Topic, Update};
+use tidewater_types::client::Update;
 use tidewater_types::orders::{Predecessor, Quoted};
 use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
@@ -20,7 +20,7 @@ use crate::accounts::Account;
 use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
-use crate::history::shown;
+use crate::history::{is_missed_modify, shown};
 use crate::http::Caller;
 use crate::outbox::Outbox;
 use crate::positions::Positions;
@@ -113,23 +113,28 @@ async fn time_of(account: &Account, height: Height) -> Result<UnixMillis> {
 }
 
 impl Follower {
-    pub async fn follow(mut self, caller: Caller, out: Outbox) -> Failure {
+    pub async fn open_feed(&self) -> Result<Feed> {
+        Feed::of_account(&self.account, Some(Height(self.height.0 + 1))).await
+    }
+
+    pub async fn follow(mut self, first: Feed, caller: Caller, out: Outbox) -> Failure {
         if let Some(snapshot) = self.snapshot.take() {
             out.send(snapshot).await;
         }
+        let mut first = Some(first);
         loop {
-            let Err(failure) = self.pass_on(&caller, &out).await;
+            let Err(failure) = self.pass_on(first.take(), &caller, &out).await;
             if let Err(failure) = outlast(failure, &out).await {
                 return failure;
             }
         }
     }
 
-    async fn pass_on(&mut self, caller: &Caller, out: &Outbox) -> Result<Infallible> {
-        let (token, from) = (self.account.link.token, Some(Height(self.height.0 + 1)));
-        let feed =
-            Feed::open(&caller.service.bridge, Some(token.public_key()), Topic::Account(token.account), from)
-                .await?;
+    async fn pass_on(&mut self, opened: Option<Feed>, caller: &Caller, out: &Outbox) -> Result<Infallible> {
+        let feed = match opened {
+            Some(feed) => feed,
+            None => self.open_feed().await?,
+        };
         let blocks = stream::unfold(feed, async |mut feed| Some((feed.next().await, feed)));
         let mut runs = std::pin::pin!(blocks.ready_chunks(BLOCKS_AT_ONCE));
         loop {
@@ -237,6 +242,7 @@ impl Follower {
         let mut looked_up: HashMap<_, _> = looked_up.into_iter().map(|it| (it.0.name, it)).collect();
         self.gap.told.extend(ended.iter().map(|(order, ..)| order.name));
         let changes = self.open.apply(height, records, &inherited).into_iter();
+        let changes = changes.filter(|&(_, status)| !is_missed_modify(status));
         let changes =
             changes.map(|(order, status)| looked_up.remove(&order.name).unwrap_or((order, status, time)));
         let updates: Vec<_> = ended

@@ -8,6 +8,7 @@ use tidewater_types::label::Label;
 use tidewater_types::margin::PositionMargin;
 use tidewater_types::query::past::OrderStatus;
 use tidewater_types::query::{AccountView, Answer, PositionView, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::units::format_micros;
 use tidewater_types::{AccountId, MarketId, SenderId, UnixMillis};
 use tokio::time::Instant;
@@ -73,6 +74,15 @@ impl Account {
 
     pub async fn coins(&self, markets: impl Iterator<Item = MarketId>) -> Result<Arc<Coins>> {
         self.markets().coins_of(&self.link.channel, markets).await
+    }
+
+    /// Makes later reads reflect every outcome that any gateway has given. Call it before a read that decides what is sent.
+    pub async fn confirm(&self) -> Result<()> {
+        let channel = &self.link.channel;
+        match self.service.bridge.rules() >= Rules::V6 {
+            true => channel.confirm().await,
+            false => channel.catch_up_to_time(channel.read_clock().await?).await,
+        }
     }
 
     pub async fn view(&self) -> Result<AccountView> {

@@ -98,7 +98,7 @@ pub enum Grouping {
     PositionTpsl,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
     #[serde(rename = "a")]
@@ -117,7 +117,7 @@ pub struct Order {
     pub cloid: Option<Cloid>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub enum Kind {
     Limit {

@@ -38,7 +38,7 @@ pub struct Failure {
     /// The message's key was still free at its deadline.
     pub is_overdue: bool,
     /// The order that a modify names was not open.
-    pub has_missed: bool,
+    pub missed: Option<Rejection>,
     /// What became of each item, if they fared differently.
     data: Option<Box<Value>>,
 }
@@ -54,7 +54,7 @@ impl Failure {
             is_refusal: false,
             is_of_terms: false,
             is_overdue: false,
-            has_missed: false,
+            missed: None,
             data: None,
         }
     }
@@ -166,7 +166,10 @@ impl From<Rejection> for Failure {
             Rejection::OrderGone | Rejection::UnknownOrder => phrase::GONE,
             _ => return Self::declined(rejection),
         };
-        Self { has_missed: phrase == phrase::GONE, ..Self::declined(format!("{phrase} ({rejection})")) }
+        Self {
+            missed: (phrase == phrase::GONE).then_some(rejection),
+            ..Self::declined(format!("{phrase} ({rejection})"))
+        }
     }
 }
 

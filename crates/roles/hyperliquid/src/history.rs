@@ -13,7 +13,7 @@ use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{
     Cursor, FullOrder, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which,
 };
-use tidewater_types::{Height, Key, UnixMillis};
+use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
 use crate::accounts::Account;
 use crate::channel::QUERIES_AT_ONCE;
@@ -39,6 +39,11 @@ fn found(Page { rows, more, incomplete }: Page<FullOrder>) -> Result<Option<Row<
         )),
         row => Ok(row.copied()),
     }
+}
+
+/// A modify that came too late never was an order. It may carry the cloid of one, and says nothing of what became of that.
+pub fn is_missed_modify(status: OrderStatus) -> bool {
+    matches!(status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
 }
 
 fn is_quote(name: OrderRef) -> bool {
@@ -105,7 +110,7 @@ impl Account {
         self.search(Which::All, span, |it| is_wanted(it.order.name)).await
     }
 
-    async fn own_order(&self, key: Key) -> Result<Option<FullOrder>> {
+    pub async fn own_order(&self, key: Key) -> Result<Option<FullOrder>> {
         match self.link.channel.outcome_of(key).await {
             Ok(None) => return Ok(None),
             // The index keeps a link's orders for longer than its keys are kept.
@@ -252,6 +257,7 @@ impl Account {
             channel.wait_for_block(|header| header.height > height).await?;
             past = self.placed_by(height).await?;
         }
+        past.retain(|it| !is_missed_modify(it.order.status));
         let show = |state: FullOrder| match open.remove(&state.order.name) {
             None => shown(state),
             Some(order) => shown_open_with(order, state),

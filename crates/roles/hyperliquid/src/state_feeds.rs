@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_types::MarketId;
-use tidewater_types::client::{Topic, Update};
+use tidewater_types::client::Update;
 use tokio::time::{sleep, timeout};
 
 use crate::Address;
@@ -28,24 +28,34 @@ pub enum State {
 }
 
 impl State {
-    pub async fn follow(self, caller: Caller, user: Address, out: Outbox) -> Failure {
+    pub async fn follow(self, first: Feed, caller: Caller, user: Address, out: Outbox) -> Failure {
+        let mut first = Some(first);
         loop {
-            let Err(failure) = self.pass_on(&caller, user, &out).await;
+            let Err(failure) = self.pass_on(first.take(), &caller, user, &out).await;
             if let Err(failure) = outlast(failure, &out).await {
                 return failure;
             }
         }
     }
 
-    async fn pass_on(self, caller: &Caller, user: Address, out: &Outbox) -> Result<Infallible> {
+    async fn pass_on(
+        self,
+        opened: Option<Feed>,
+        caller: &Caller,
+        user: Address,
+        out: &Outbox,
+    ) -> Result<Infallible> {
         let (channel, field) = match self {
             Self::Positions => ("clearinghouseState", Some("clearinghouseState")),
             Self::OpenOrders => ("openOrders", Some("orders")),
             Self::Asset(_) => ("activeAssetData", None),
         };
         let account = caller.account(user).await?;
-        let (key, topic) = (account.link.token.public_key(), Topic::Account(account.id()));
-        let (mut feed, mut sent) = (Feed::open(&caller.service.bridge, Some(key), topic, None).await?, None);
+        let mut feed = match opened {
+            Some(feed) => feed,
+            None => Feed::of_account(&account, None).await?,
+        };
+        let mut sent = None;
         loop {
             let state = self.read(&account, user).await?;
             let mut timeless = state.clone();

@@ -18,6 +18,7 @@ use crate::Address;
 use crate::account_feeds::Private;
 use crate::channel::{connect, unpack};
 use crate::failure::{Failure, Result};
+use crate::feed::Feed;
 use crate::http::Caller;
 use crate::info::Options;
 use crate::market_data::minutes;
@@ -247,15 +248,18 @@ impl Subscriptions {
                 Box::pin(market_feeds::follow(service, coins, public.clone(), from, out))
             }
             Name::State(state, user) => {
-                self.caller.account(user).await?.view().await?;
-                Box::pin(state.follow(self.caller.clone(), user, out))
+                let account = self.caller.account(user).await?;
+                account.view().await?;
+                let feed = Feed::of_account(&account, None).await?.admitted().await?;
+                Box::pin(state.follow(feed, self.caller.clone(), user, out))
             }
             Name::Private(private, user) => {
                 let account = self.caller.account(user).await?;
                 // It also fails for a link that has lost its grant.
                 let present = account.view().await?.height;
                 let follower = private.start(account, height.unwrap_or(present), time).await?;
-                Box::pin(follower.follow(self.caller.clone(), out))
+                let feed = follower.open_feed().await?.admitted().await?;
+                Box::pin(follower.follow(feed, self.caller.clone(), out))
             }
         })
     }

@@ -1,6 +1,7 @@
 //! Cases that need a particular past or order of events, against a scripted gateway and on a simulated clock.
 
 mod copies;
+mod modifies;
 mod open_orders;
 mod order_updates;
 mod positions;
@@ -8,6 +9,7 @@ mod reads;
 mod reused_cloids;
 mod snapshots;
 mod sockets;
+mod user_events;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -115,7 +117,14 @@ fn with_outage_after(
                         let view = BookView { height, market, bids: Vec::new(), asks: Vec::new() };
                         Reply::Feed { id, height, update: Update::BookSnapshot(view) }
                     }
-                    Event::Request(request @ Request::Query { .. }) => {
+                    Event::Confirm { id, .. } => {
+                        least.store(u64::MAX, Relaxed);
+                        Reply::Answer { id, answer: Answer::Header(BlockHeader::default()) }
+                    }
+                    Event::Request(
+                        request @ (Request::Query { .. }
+                        | Request::Subscribe { topic: Topic::Account(_), .. }),
+                    ) => {
                         let Some(said) = reply(request) else { return };
                         said
                     }

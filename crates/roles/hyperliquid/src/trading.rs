@@ -1,5 +1,6 @@
 //! One order or modification of a signed request.
 
+mod always_places;
 mod cancels;
 mod groups;
 mod triggers;
@@ -114,19 +115,8 @@ impl<'a> Trader<'a> {
         let orders: Vec<_> = modifies.iter().map(|it| &it.order).collect();
         let mut trader = Self::to_place(signed, account, orders).await?;
         if modifies.iter().any(|it| matches!(it.oid, OrderName::Cloid(_))) {
+            Box::pin(account.confirm()).await?;
             trader.open = Box::pin(labelled(account)).await?;
-        }
-        // Another gateway may have answered for an order that this one has yet to hear of.
-        if modifies
-            .iter()
-            .any(|it| matches!(it.oid, OrderName::Cloid(it) if !trader.open.contains_key(&it.0)))
-        {
-            let channel = signed.channel;
-            let again = async {
-                channel.catch_up_to_time(channel.read_clock().await?).await?;
-                labelled(account).await
-            };
-            trader.open = Box::pin(again).await?;
         }
         Ok(trader)
     }
@@ -183,9 +173,12 @@ impl<'a> Trader<'a> {
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, ties: Ties) -> Result<Status> {
-        let forms = self.forms(asked, ties)?;
+        self.send_as(item, asked, &self.forms(asked, ties)?).await
+    }
+
+    async fn send_as(&self, item: usize, asked: &actions::Order, forms: &[Action]) -> Result<Status> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        let ran = self.signed.send(keys, &forms).await?;
+        let ran = self.signed.send(keys, forms).await?;
         let (sent, mut status) = (&forms[ran.form], self.status(ran, asked).await?);
         // The shared cloid names another order.
         if let (Status::Resting { cloid, .. }, Action::PlaceStop(stop)) = (&mut status, sent) {
@@ -257,9 +250,10 @@ impl<'a> Trader<'a> {
                 },
             ),
         };
-        if self.always_places && status.as_ref().is_err_and(|failure| failure.has_missed) {
-            // The key of the replace stays taken, so every copy goes on to the same next one.
-            return Box::pin(self.send(item, order, Ties::default())).await;
+        if self.always_places
+            && let Some(missed) = status.as_ref().err().and_then(|failure| failure.missed)
+        {
+            return Box::pin(self.place_instead(item, *oid, order, missed)).await;
         }
         if !order.is_trigger()
             && status.as_ref().is_err_and(|failure| failure.is_of_terms)

@@ -1,11 +1,13 @@
 //! What `userEvents` says of the venue's own doings on an account: its cancels, and its liquidations.
 
+use std::collections::HashSet;
+
 use axum::extract::ws::Utf8Bytes;
 use serde_json::json;
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::query::past::OrderStatus;
-use tidewater_types::{MarketId, Money};
+use tidewater_types::{MarketId, Money, Size};
 
 use crate::Address;
 use crate::accounts::Account;
@@ -14,11 +16,18 @@ use crate::fills::FillRow;
 use crate::names::{oid, tid};
 use crate::socket::message;
 
-/// The open order that this record ends unfilled, unless somebody cancelled or replaced it.
-fn ended_by_the_venue(record: &Record) -> Option<(OrderRef, MarketId)> {
+/// The open order that this record ends unfilled, unless somebody cancelled or replaced it, or revoked its sender. `filled` has
+/// the resting orders that have traded so far. If one of them was once reduced, a removal of nothing follows its last fill.
+fn ended_by_the_venue(record: &Record, filled: &mut HashSet<OrderRef>) -> Option<(OrderRef, MarketId)> {
     match *record {
+        Record::Fill(fill) => {
+            filled.extend(fill.maker.order);
+            None
+        }
+        Record::Removed { order, size: Size(0), .. } if filled.contains(&order) => None,
         Record::Removed {
-            cause: Removal::Replaced { .. } | Removal::Cancelled | Removal::CancelAll, ..
+            cause: Removal::Replaced { .. } | Removal::Cancelled | Removal::CancelAll | Removal::Revoked,
+            ..
         } => None,
         Record::Removed { order, market, .. } => Some((order, market)),
         Record::Fired(ref fired) => {
@@ -31,7 +40,8 @@ fn ended_by_the_venue(record: &Record) -> Option<(OrderRef, MarketId)> {
 
 impl Account {
     pub async fn venues_cancels(&self, records: impl Iterator<Item = &Record>) -> Result<Option<Utf8Bytes>> {
-        let ended = Vec::from_iter(records.filter_map(ended_by_the_venue));
+        let mut filled = HashSet::new();
+        let ended = Vec::from_iter(records.filter_map(|record| ended_by_the_venue(record, &mut filled)));
         if ended.is_empty() {
             return Ok(None);
         }

@@ -19,9 +19,8 @@ const RECENT_MS: [UnixMillis; 2] = [60_000, 5_000];
 /// How often a look-up by cloid begins again, because its order was modified meanwhile.
 const MOST_MODIFIES: usize = 8;
 
-/// A modify that came too late carries the cloid of its order, and says nothing of what became of that.
 fn is_missed_modify(row: &Row<FullOrder>) -> bool {
-    matches!(row.item.order.status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
+    super::is_missed_modify(row.item.order.status)
 }
 
 /// A stop that was accepted may be rejected as it fires. That is in a later block, or for a cause that placing it lacks.

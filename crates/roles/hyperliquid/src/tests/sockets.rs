@@ -47,14 +47,19 @@ async fn listener(step: u64) -> WebSocketStream<DuplexStream> {
         };
         Answer::Market(MarketAnswer::Tickers { height: Height(1), time: START, tickers: vec![ticker] })
     });
+    subscriber(bridge, "", r#"{"type":"allMids"}"#).await
+}
+
+async fn subscriber(bridge: Bridge, path: &str, subscription: &str) -> WebSocketStream<DuplexStream> {
     let router = crate::router(bridge)
         .layer(Extension(Places::new(1).take().await))
         .layer(Extension(SocketAddr::from(([127, 0, 0, 1], 1))))
         .layer(Extension(Closing::default()));
     let (near, far) = duplex(1 << 16);
     tokio::spawn(axum::serve(Pipe(Some(far)), router).into_future());
-    let (mut socket, _) = tokio_tungstenite::client_async("ws://localhost/ws", near).await.unwrap();
-    socket.send(r#"{"method":"subscribe","subscription":{"type":"allMids"}}"#.into()).await.unwrap();
+    let (mut socket, _) =
+        tokio_tungstenite::client_async(format!("ws://localhost{path}/ws"), near).await.unwrap();
+    socket.send(format!(r#"{{"method":"subscribe","subscription":{subscription}}}"#).into()).await.unwrap();
     socket
 }
 
@@ -67,5 +72,42 @@ async fn a_silent_listener_is_closed_only_if_its_channel_is_silent_too() {
             began.elapsed().as_secs()
         };
         assert_eq!(timeout(Duration::from_secs(1_000), error).await.ok(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subscription_for_which_the_holder_has_no_room_is_refused_and_not_confirmed() {
+    for (kind, has_room) in ["userEvents", "openOrders"].map(|it| [(it, true), (it, false)]).concat() {
+        let bridge =
+            scripted(Arc::new(START.into()), Arc::default(), Arc::default(), move |request| match request {
+                Request::Subscribe { id, .. } => (!has_room).then_some(Reply::FeedEnded {
+                    id,
+                    next: Height(0),
+                    reason: QueryError::TooManySubscriptions,
+                }),
+                Request::Query { id, query: Query::Account { .. }, .. } => {
+                    let zero = Money(0);
+                    let view = tidewater_types::query::AccountView {
+                        id: AccountId(0),
+                        owner: LINK,
+                        height: Height(1),
+                        balance: zero,
+                        equity: zero,
+                        initial_margin: zero,
+                        maintenance_margin: zero,
+                        open_orders: 0,
+                        positions: Vec::new(),
+                        grants: Vec::new(),
+                    };
+                    Some(Reply::Answer { id, answer: Answer::Account(view) })
+                }
+                request => Some(idly(request)),
+            });
+        let token = Token::generate(AccountId(0), Address::default());
+        let subscription = serde_json::json!({ "type": kind, "user": token.wallet }).to_string();
+        let mut socket = subscriber(bridge, &format!("{}/{token}", crate::PATH), &subscription).await;
+        let said = socket.next().await.unwrap().unwrap().into_text().unwrap();
+        let words = if has_room { "subscriptionResponse" } else { "Invalid subscription" };
+        assert!(said.contains(words), "{said}");
     }
 }

@@ -123,6 +123,7 @@ impl Trader<'_> {
 
     /// An exit's outcome may be an earlier copy's, and the exit may have been cancelled since.
     async fn send_entry(&self, key: Key, entry: &[Action], exits: &[Key]) -> Result<Ran> {
+        self.account.confirm().await?;
         let (waiting, sender) = (self.account.waiting_stops().await?, self.account.sender());
         if !exits.iter().all(|&key| waiting.iter().any(|it| it.name == OrderRef { sender, key })) {
             return Err(Failure::declined(
