@@ -25,6 +25,16 @@ async fn it_trades() {
 }
 
 #[tokio::test]
+async fn it_moves_stops_and_tells_what_they_did() {
+    playwright("stops.spec").await;
+}
+
+#[tokio::test]
+async fn no_slip_of_the_page_trades_or_hides_a_trade() {
+    playwright("slips.spec").await;
+}
+
+#[tokio::test]
 async fn it_foretells_cost_and_liquidation_price() {
     playwright("estimates.spec").await;
 }

@@ -91,6 +91,7 @@ function expectLegs(situation: Situation, order: Order, size: Big): { now: Leg[]
       mark,
     };
   };
+  if (size.eq(0)) return { now: [], later: [] };
   if (order.trigger) {
     const mark = Big(order.trigger.price);
     return { now: [], later: [leg(size, Big(order.price ?? mark), "taker_fee_ppm", mark)] };

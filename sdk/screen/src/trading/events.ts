@@ -1,7 +1,9 @@
 /** What the venue did to an account while the trader only watched, in words. */
 
+import Big from "big.js";
 import type { api } from "tidewater-perps";
 
+import { ZERO } from "./decimal";
 import { amount, money, words } from "./format";
 import { nameOrder, type Report, reportOutcome } from "./reports";
 
@@ -13,7 +15,40 @@ export interface Event {
 /** The trader asked for these, and has been told already. */
 const ASKED_FOR = ["replaced", "cancel_all", "cancelled"];
 
-function eventOf(record: api.Record, account: number, sender: number): Event | undefined {
+/** The price in the record is only its limit, so what it traded at is worked out from the `earlier` records of its block. */
+function firing(
+  { name, order, effect, waits_again }: api.RecordFired,
+  earlier: api.Record[],
+): Event | undefined {
+  const hasFilled = effect.type === "placed" && Big(effect.filled).gt(0);
+  if (waits_again && !hasFilled) return undefined;
+  let [size, value] = [ZERO, ZERO];
+  for (const it of earlier) {
+    if (
+      it.type !== "fill" ||
+      it.fill.taker?.order?.sender !== name.sender ||
+      it.fill.taker.order.key !== name.key
+    )
+      continue;
+    [size, value] = [size.plus(it.fill.size), value.plus(Big(it.fill.size).times(it.fill.price))];
+  }
+  const details = size.gt(0) ? { average_price: value.div(size).toFixed() } : undefined;
+  const report = reportOutcome({ height: 0, effect, details });
+  const isResting = effect.type === "placed" && Big(effect.resting).gt(0);
+  return {
+    title: `Fired: ${nameOrder(order, isResting)}`,
+    report: waits_again
+      ? { tone: "bad", text: `${report.text} The rest did not fill, and is tried again.` }
+      : report,
+  };
+}
+
+function eventOf(
+  record: api.Record,
+  earlier: () => api.Record[],
+  account: number,
+  sender: number,
+): Event | undefined {
   if (record.type === "fill") {
     const { market, price, size, taker_side, maker, taker } = record.fill;
     const deal = (isBuy: boolean) => `${isBuy ? "Bought" : "Sold"} ${amount(size)} at ${amount(price)}.`;
@@ -35,12 +70,7 @@ function eventOf(record: api.Record, account: number, sender: number): Event | u
     const text = `The account lost ${money(loss)}. ${then}`;
     return { title: `Agent ${agent} reached its loss limit`, report: { tone: "bad", text } };
   }
-  if (record.type === "fired" && record.name.sender === sender && !record.waits_again) {
-    return {
-      title: `Fired: ${nameOrder(record.order)}`,
-      report: reportOutcome({ height: 0, effect: record.effect }),
-    };
-  }
+  if (record.type === "fired" && record.name.sender === sender) return firing(record, earlier());
   if (record.type === "removed" && record.order.sender === sender && !ASKED_FOR.includes(record.cause.type)) {
     const text = `Cause: ${words(record.cause.type).toLowerCase()}.`;
     return { title: `The venue removed your order in ${record.market}`, report: { tone: "bad", text } };
@@ -51,7 +81,9 @@ function eventOf(record: api.Record, account: number, sender: number): Event | u
 /** Of this browser's orders, and of the account's positions. Its agents' orders may be thousands a second. */
 export function eventsOf(records: api.Record[], account: number, sender: number): Event[] {
   const events: Event[] = [];
-  for (const event of records.flatMap((it) => eventOf(it, account, sender) ?? [])) {
+  for (const event of records.flatMap(
+    (it, at) => eventOf(it, () => records.slice(0, at), account, sender) ?? [],
+  )) {
     const last = events.at(-1);
     if (last?.title !== event.title) events.push(event);
     else if (last.report.text.length < 60)

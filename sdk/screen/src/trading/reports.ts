@@ -9,6 +9,8 @@ import { amount, average, exactMoney, money, words } from "./format";
 export interface Report {
   tone: "waiting" | "doubt" | "good" | "bad";
   text: string;
+  /** Of a message that has run. */
+  effect?: api.Effect;
 }
 
 export const UNKNOWN_FATE: Report = {
@@ -28,13 +30,13 @@ const WHEN_TO_RETRY: Partial<Record<api.Rejection, string>> = {
   overloaded: "Try again in a second, or with a smaller size.",
 };
 
-export function nameOrder(order: Order): string {
+export function nameOrder(order: Order, showsPrice = true): string {
   const size = order.trigger?.whole_position ? "all of the position in" : amount(order.size);
-  const price = order.price ? `at ${amount(order.price)}` : "at market";
+  const price = order.price ? ` at ${amount(order.price)}` : " at market";
   const trigger = order.trigger
     ? `, ${words(order.trigger.kind).toLowerCase()} ${amount(order.trigger.price)}`
     : "";
-  return `${words(order.side)} ${size} ${order.market} ${price}${trigger}`;
+  return `${words(order.side)} ${size} ${order.market}${showsPrice ? price : ""}${trigger}`;
 }
 
 export function nameCause(cause: BalanceCause): string {
@@ -121,7 +123,7 @@ export function reportState(state: MessageState, action?: Action): Report {
     case "in_doubt":
       return UNKNOWN_FATE;
     case "ran":
-      return reportOutcome(state.outcome, action);
+      return { ...reportOutcome(state.outcome, action), effect: state.outcome.effect };
     case "failed": {
       if (state.failure instanceof Expired) return EXPIRED;
       if (!(state.failure instanceof Refused))

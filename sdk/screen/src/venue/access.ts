@@ -6,7 +6,7 @@ import type { Client } from "tidewater-perps";
 import { type Desk, desk as deskSource } from "./account";
 import { areAuthorised, authoriseByDemo, type Keys, loadKeys } from "./keys";
 import { describe, polled, useLive } from "./live";
-import { events, lookUpDoubts } from "./messages";
+import { type Cursor, events, lookUpDoubts } from "./messages";
 import type { Site } from "./site";
 
 const LAST_ACCOUNT = "account";
@@ -70,9 +70,10 @@ export function useAccess(site: Site, client: Client | undefined): Access {
     useMemo(() => desk && polled(1000, () => lookUpDoubts(desk)), [desk]),
   );
 
+  const cursor = useMemo<Cursor | undefined>(() => keys && {}, [keys]);
   useLive(
     "",
-    useMemo(() => desk && events(desk), [desk]),
+    useMemo(() => desk && cursor && events(desk, cursor), [desk, cursor]),
   );
 
   const refusal = `The venue no longer takes this browser's keys for account ${String(account)}. Connect again.`;

@@ -3,11 +3,11 @@
 import { useSyncExternalStore } from "react";
 import { type api, QueryFailed } from "tidewater-perps";
 
-import { eventsOf } from "../trading/events";
+import { type Event, eventsOf } from "../trading/events";
 import { type Report, reportFate, reportState, UNKNOWN_FATE } from "../trading/reports";
 import type { Desk } from "./account";
 import type { Action } from "./api";
-import { describe, follow, type Source } from "./live";
+import { describe, type Source } from "./live";
 
 const STORED = "messages in doubt";
 const KEPT = 100;
@@ -74,21 +74,46 @@ export async function send(desk: Desk, title: string, action: Action, by = desk.
   return report;
 }
 
+/** The first block whose events have not been told. It outlasts the page's connections, so that a break skips none. */
+export interface Cursor {
+  next?: number;
+}
+
+const GAP: Event = {
+  title: "Messages may be missing",
+  report: {
+    tone: "bad",
+    text: "The venue cannot say what happened while this page was away. Look under Fills.",
+  },
+};
+
 /** Adds what the venue does unasked, such as a liquidation. */
-export function events({ account, trader }: Desk): Source<never> {
-  return ({ signal }) =>
-    follow(trader, { type: "account", account }, signal, ({ records }) => {
-      const common = {
-        account,
-        sender: trader.id,
-        sentMs: Date.now(),
-        changedMs: Date.now(),
-        isSending: false,
-      };
-      for (const event of eventsOf(records, account, trader.id)) {
-        publish([{ ...common, ...event, id: crypto.randomUUID() }, ...messages]);
+export function events({ account, trader }: Desk, cursor: Cursor): Source<never> {
+  const tell = (event: Event) => {
+    const times = { sentMs: Date.now(), changedMs: Date.now() };
+    publish([
+      { account, sender: trader.id, ...times, ...event, isSending: false, id: crypto.randomUUID() },
+      ...messages,
+    ]);
+  };
+  return async ({ signal }) => {
+    try {
+      const subscription = await trader.subscribe({ type: "account", account }, { from: cursor.next });
+      cursor.next ??= subscription.cursor;
+      if (signal.aborted) return subscription.close();
+      signal.addEventListener("abort", () => subscription.close());
+      for await (const { height, update } of subscription) {
+        cursor.next = height + 1;
+        eventsOf(update.records, account, trader.id).forEach(tell);
       }
-    });
+    } catch (error) {
+      if (error instanceof QueryFailed && ["too_old", "epoch_ended"].includes(error.problem.code)) {
+        cursor.next = undefined;
+        tell(GAP);
+      }
+      throw error;
+    }
+  };
 }
 
 const FORGOTTEN: api.Fate = { type: "too_old" };

@@ -9,6 +9,7 @@ import type { Margin, Market } from "../venue/api";
 import { type Live, useLive } from "../venue/live";
 import type { Site } from "../venue/site";
 import { Agents, agentsOf } from "./Agents";
+import { Contained } from "./Contained";
 import { Fills, Ledger, OrderHistory } from "./History";
 import { MessageList } from "./Messages";
 import { CancelAll, OpenOrders } from "./OpenOrders";
@@ -70,7 +71,9 @@ export function AccountTabs({
         {desk && <CancelAll desk={desk} />}
       </div>
       {desk ? (
-        <View key={desk.account} desk={desk} grants={grants} {...rest} />
+        <Contained key={`${desk.account} ${chosen}`} name="This list">
+          <View desk={desk} grants={grants} {...rest} />
+        </Contained>
       ) : (
         <p className="note">
           {isOpening ? "Logging in…" : "Connect an account to see its positions and orders."}

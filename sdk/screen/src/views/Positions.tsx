@@ -1,12 +1,14 @@
 import Big from "big.js";
 import { useState } from "react";
 
-import { amount, average, money, percent, signed, tone } from "../trading/format";
+import { amount, average, money, percent, signed, tone, UNKNOWN } from "../trading/format";
 import type { PositionMargin } from "../venue/api";
 import { send } from "../venue/messages";
+import { protecting } from "../venue/stops";
 import type { AccountProps } from "./AccountTabs";
-import { closingOrder, MarginDialog, ProtectDialog } from "./dialogs";
+import { closingOrder, MarginDialog } from "./dialogs";
 import { Fresh, SendButton, Table } from "./parts";
+import { ProtectDialog, triggersOf } from "./ProtectDialog";
 
 const marginOf = (it: PositionMargin): Big => Big(it.isolated_margin ?? it.initial_margin);
 
@@ -15,14 +17,19 @@ function profitOf(it: PositionMargin): string {
   return signed(money(it.open_profit)) + share;
 }
 
-export function Positions({ desk, markets, margin, onChoose }: AccountProps) {
-  const [open, setOpen] = useState<{ Form: typeof MarginDialog; market: string }>();
+export function Positions({ desk, markets, margin, orders, onChoose }: AccountProps) {
+  const [open, setOpen] = useState<{ Form: typeof ProtectDialog; market: string }>();
   const specOf = (it: PositionMargin) => markets?.get(it.market)?.spec;
   const rows = margin.value?.positions.filter((it) => !Big(it.size).eq(0));
   const edited = rows?.find((it) => it.market === open?.market);
   const editedSpec = edited && specOf(edited);
   if (open && !edited) setOpen(undefined);
 
+  const stops = orders.value?.stops ?? [];
+  const protectionOf = (it: PositionMargin) =>
+    (["take_profit", "stop"] as const)
+      .map((kind) => triggersOf(protecting(stops, it.market, kind), specOf(it)) || UNKNOWN)
+      .join(" / ");
   const actions = (it: PositionMargin) => {
     const spec = specOf(it);
     if (!spec) return undefined;
@@ -46,7 +53,7 @@ export function Positions({ desk, markets, margin, onChoose }: AccountProps) {
   };
   return (
     <>
-      <Fresh of={[margin]} className="scrolls">
+      <Fresh of={[margin, orders]} className="scrolls">
         <Table
           label="Positions"
           rows={rows}
@@ -80,12 +87,19 @@ export function Positions({ desk, markets, margin, onChoose }: AccountProps) {
               className: () => "doubt",
             },
             { title: "Margin", cell: (it) => money(marginOf(it)) },
+            { title: "TP / SL", cell: protectionOf },
             { title: "Actions", cell: actions, className: () => "actions" },
           ]}
         />
       </Fresh>
       {open && edited && editedSpec && (
-        <open.Form desk={desk} spec={editedSpec} position={edited} onClose={() => setOpen(undefined)} />
+        <open.Form
+          desk={desk}
+          spec={editedSpec}
+          position={edited}
+          stops={stops}
+          onClose={() => setOpen(undefined)}
+        />
       )}
     </>
   );

@@ -11,6 +11,7 @@ import { useAccess } from "../venue/access";
 import { AccessDialog } from "./AccessDialog";
 import { AccountTabs } from "./AccountTabs";
 import { Chart } from "./Chart";
+import { Contained } from "./Contained";
 import { Header, Notices } from "./Header";
 import { MarketBar } from "./MarketBar";
 import { Toasts } from "./Messages";
@@ -94,39 +95,53 @@ export function Screen({ site }: { site: Site }) {
           />
         </Header>
         <main data-pane={pane}>
-          <MarketBar
-            client={client}
-            markets={markets.value}
-            market={market}
-            ticker={ticker}
-            onChoose={setWanted}
-          />
-          <Choice label="View" className="tabs panes" options={PANES} value={pane} onChange={setPane} />
-          <Chart
-            client={reader}
-            market={market}
-            isDemo={site.demoAccounts.length > 0}
-            mark={current(ticker)?.mark}
-            margin={current(margin)}
-            orders={current(orders)}
-          />
-          <OrderBook
-            market={market}
-            book={book}
-            mark={current(ticker)?.mark}
-            orders={current(orders)?.orders}
-            onPick={(price) => setPicked({ price })}
-          />
-          <Trades client={reader} market={market} />
-          <aside>
-            <Ticket
-              isOpening={access.isOpening}
-              key={`${symbol} ${String(access.account)}`}
-              {...{ desk, market, ticker, book, margin, orders, picked }}
-              fees={fees.value?.fees ?? null}
-              onOpenAccess={openAccess}
+          <Contained name="The market bar" className="bar">
+            <MarketBar
+              client={client}
+              markets={markets.value}
+              market={market}
+              ticker={ticker}
+              onChoose={setWanted}
             />
-            {desk && <Summary margin={margin} />}
+          </Contained>
+          <Choice label="View" className="tabs panes" options={PANES} value={pane} onChange={setPane} />
+          <Contained name="The chart" className="chart">
+            <Chart
+              client={reader}
+              market={market}
+              isDemo={site.demoAccounts.length > 0}
+              mark={current(ticker)?.mark}
+              margin={current(margin)}
+              orders={current(orders)}
+            />
+          </Contained>
+          <Contained name="The order book" className="book">
+            <OrderBook
+              market={market}
+              book={book}
+              mark={current(ticker)?.mark}
+              orders={current(orders)?.orders}
+              onPick={(price) => setPicked({ price })}
+            />
+          </Contained>
+          <Contained name="The list of trades" className="trades">
+            <Trades client={reader} market={market} />
+          </Contained>
+          <aside>
+            <Contained name="The order form" className="ticket">
+              <Ticket
+                isOpening={access.isOpening}
+                key={`${symbol} ${String(access.account)}`}
+                {...{ desk, market, ticker, book, margin, orders, picked }}
+                fees={fees.value?.fees ?? null}
+                onOpenAccess={openAccess}
+              />
+            </Contained>
+            {desk && (
+              <Contained name="The summary" className="summary">
+                <Summary margin={margin} />
+              </Contained>
+            )}
           </aside>
           <AccountTabs
             isOpening={access.isOpening}

@@ -7,8 +7,9 @@ import { BadField, readAmount } from "../trading/draft";
 import { amount, money, words } from "../trading/format";
 import { nameOrder } from "../trading/reports";
 import type { Desk } from "../venue/account";
-import type { MarketSpec, Order, PositionMargin, TriggerKind } from "../venue/api";
+import type { MarketSpec, Order, PositionMargin } from "../venue/api";
 import { send } from "../venue/messages";
+import { amendStop } from "../venue/stops";
 import { Choice, Field, SendDialog } from "./parts";
 
 /** How far from the mark a position may be closed. */
@@ -103,35 +104,6 @@ export function MarginDialog({ desk, spec, position, onClose }: Props & { positi
   );
 }
 
-export function ProtectDialog({ desk, spec, position, onClose }: Props & { position: PositionMargin }) {
-  const [typed, setTyped] = useState("");
-  const [kind, setKind] = useState<TriggerKind>("stop");
-  const submit = () => {
-    const trigger = { kind, price: readAmount("trigger price", typed, spec.tick), whole_position: true };
-    const order = { ...closingOrder(desk, spec, position), size: "0", trigger };
-    return send(desk, nameOrder(order), { type: "place", order });
-  };
-  return (
-    <SendDialog title="Take profit or stop loss" verb="Place" onSend={submit} onClose={onClose}>
-      <Choice
-        label="Trigger"
-        className="switch"
-        options={[
-          ["stop", "Stop loss"],
-          ["take_profit", "Take profit"],
-        ]}
-        value={kind}
-        onChange={setKind}
-      />
-      <Field label="Trigger price" value={typed} onChange={setTyped} />
-      <p className="dim">
-        When the mark reaches it, all of your position in <bdi>{spec.symbol}</bdi> is closed at market. The
-        mark is {amount(position.mark, spec.tick)}.
-      </p>
-    </SendDialog>
-  );
-}
-
 /** `old` is an open order as it was placed, or a stop that waits. */
 export function AmendDialog({ desk, spec, name, old, onClose }: Props & { name: string; old: Order }) {
   const [price, setPrice] = useState(old.price ?? "");
@@ -146,11 +118,8 @@ export function AmendDialog({ desk, spec, name, old, onClose }: Props & { name: 
       size: hasSize ? readAmount("size", size, spec.lot) : old.size,
       trigger: old.trigger && { ...old.trigger, price: readAmount("trigger price", trigger, spec.tick) },
     };
-    return send(desk, `Amend to: ${nameOrder(order)}`, {
-      type: old.trigger ? "replace" : "amend",
-      old: name,
-      order,
-    });
+    if (old.trigger) return amendStop(desk, name, old, order);
+    return send(desk, `Amend to: ${nameOrder(order)}`, { type: "amend", old: name, order });
   };
   return (
     <SendDialog title="Amend" verb="Amend" onSend={submit} onClose={onClose}>
@@ -158,9 +127,10 @@ export function AmendDialog({ desk, spec, name, old, onClose }: Props & { name: 
       {old.trigger && <Field label="Trigger price" value={trigger} onChange={setTrigger} />}
       {old.price && <Field label="Price" value={price} onChange={setPrice} />}
       {hasSize && <Field label="Size" value={size} onChange={setSize} />}
-      {!old.trigger && (
+      {!(old.trigger && old.reduce_only) && (
         <p className="dim">
-          The size includes all that has filled. If the new order is rejected, the old one is still cancelled.
+          {!old.trigger && "The size includes all that has filled. "}If the new order is rejected, the old one
+          is still cancelled.
         </p>
       )}
     </SendDialog>
