@@ -12,7 +12,7 @@ from audit.client.record import Recorder
 from audit.heavy.venue import Continent
 from audit.rig.faults import Faults
 from audit.rig.layout import REPLICAS, Node
-from audit.rig.venue import PATIENCE_S, StuckError
+from audit.rig.venue import PATIENCE_S, StuckError, pause
 
 Fault = Callable[[], Awaitable[None]]
 
@@ -50,7 +50,7 @@ class MoreFaults(Faults):
             if way == "cut":
                 self._venue.cut(self._links(gone, "both"))
             elif way == "pause":
-                self._venue.signal(gone, signal.SIGSTOP)
+                await self._venue.pause(gone)
             else:
                 await self._venue.kill(gone)
             await asyncio.sleep(10)
@@ -119,7 +119,7 @@ async def fail_relays(venue: Continent, recorder: Recorder, random: Random) -> N
     way, span_s = random.choice(["kill", "pause", "drain"]), random.choice([0.2, 1, 3])
     recorder.write("relays failed", way=way, nodes=[node.name for node in nodes], span_s=span_s)
     if way == "pause":
-        venue.signal(nodes, signal.SIGSTOP)
+        await venue.pause(nodes)
         await asyncio.sleep(span_s)
         venue.signal(nodes, signal.SIGCONT)
     else:
@@ -134,7 +134,7 @@ async def fail_store(venue: Continent, recorder: Recorder, random: Random) -> No
     way, span_s = random.choice(["kill", "pause"]), random.choice([0.5, 3, 8])
     recorder.write("store failed", way=way, span_s=span_s)
     if way == "pause":
-        venue.store.process.send_signal(signal.SIGSTOP)
+        await pause([venue.store.process])
         await asyncio.sleep(span_s)
         venue.store.process.send_signal(signal.SIGCONT)
     else:

@@ -45,7 +45,7 @@ class Faults:
         nodes = self._venue.of(range(REPLICAS))
         async with self._fault("copy the disk of each, paused in turn", nodes):
             for node in nodes:
-                self._venue.signal([node], signal.SIGSTOP)
+                await self._venue.pause([node])
                 await asyncio.sleep(0.02)
                 await asyncio.to_thread(disks.remember, node)
                 self._venue.signal([node], signal.SIGCONT)
@@ -133,7 +133,7 @@ class Faults:
         nodes = self._venue.of(three) + self._venue.of([fourth])[-1:]
         async with self._fault("pause", nodes):
             # The worker goes first. At times blocks then go on without its shard.
-            self._venue.signal(nodes[-1:], signal.SIGSTOP)
+            await self._venue.pause(nodes[-1:])
             await asyncio.sleep(0.5)
             await self._freeze(nodes, self._longest_s)
 
@@ -240,7 +240,7 @@ class Faults:
         self._venue.start(self._random.sample(nodes, len(nodes)))
 
     async def _freeze(self, nodes: list[Node], span_s: float | None = None) -> None:
-        self._venue.signal(nodes, signal.SIGSTOP)
+        await self._venue.pause(nodes)
         await asyncio.sleep(span_s or self._duration_s())
         self._venue.signal(nodes, signal.SIGCONT)
 

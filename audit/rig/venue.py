@@ -23,6 +23,16 @@ class StuckError(Exception):
     """The venue did not come back from a fault that it must survive."""
 
 
+async def pause(processes: list[subprocess.Popen[bytes]]) -> None:
+    """Returns once every thread has stopped. On a busy machine, they run on for a while after the signal."""
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    states = os.WSTOPPED | os.WEXITED | os.WNOWAIT | os.WNOHANG
+    for process in processes:
+        while process.poll() is None and os.waitid(os.P_PID, process.pid, states) is None:
+            await asyncio.sleep(0.001)
+
+
 class Venue:
     def __init__(self, binary: Path, folder: Path, hosts: Table, relayed: list[int]) -> None:
         self.binary, self.folder, self.cuttable = binary, folder, relayed
@@ -62,6 +72,9 @@ class Venue:
     def signal(self, nodes: Iterable[Node], number: signal.Signals) -> None:
         for node in nodes:
             self._processes[node.name].send_signal(number)
+
+    async def pause(self, nodes: list[Node]) -> None:
+        await pause([self._processes[node.name] for node in nodes])
 
     async def kill(self, nodes: list[Node]) -> None:
         self._expect_running()

@@ -19,11 +19,15 @@ use crate::{Disk, FaultId, Options, Target, disks, setup, status};
 
 /// A little more than a node gives its own threads to answer.
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// Only a process that hangs takes this long to obey.
+const OBEYS_WITHIN: Duration = Duration::from_secs(120);
 
 /// A running venue. Dropping it kills every process. All calls block, and any thread may make them.
 pub struct LocalCluster {
     file: ClusterFile,
     cores: Cores,
+    /// How long a node has to give its status.
+    patience: Duration,
     state: Mutex<State>,
     _ports: Ports,
     folder_lock: File,
@@ -58,7 +62,10 @@ impl LocalCluster {
             processes: file.processes().map(Process::new).collect(),
             active_faults: ActiveFaults::default(),
         };
-        let cluster = Self { file, cores, state: Mutex::new(state), _ports: ports, folder_lock: lock };
+        let outage_ms = options.variables.iter().find(|(name, _)| *name == "TIDEWATER_OUTAGE_MS");
+        let patience = PATIENCE.max(Duration::from_millis(outage_ms.map_or(Ok(0), |(_, ms)| ms.parse())?));
+        let cluster =
+            Self { file, cores, patience, state: Mutex::new(state), _ports: ports, folder_lock: lock };
         cluster.restart(Target::All, Disk::Kept)?;
         Ok(cluster)
     }
@@ -107,13 +114,13 @@ impl LocalCluster {
 
     /// That node's status, if it answers.
     pub fn status(&self, node: NodeId) -> Option<Status> {
-        let mut reports = status::fetch(&self.file, &[node], PATIENCE).into_iter().flatten().flatten();
+        let mut reports = status::fetch(&self.file, &[node], self.patience).into_iter().flatten().flatten();
         reports.find(|report| report.node.0 == node).map(|report| report.status)
     }
 
     /// The reports of the nodes that answer.
     pub fn statuses(&self) -> Vec<Report> {
-        status::fetch(&self.file, &self.live(), PATIENCE).into_iter().flatten().flatten().collect()
+        status::fetch(&self.file, &self.live(), self.patience).into_iter().flatten().flatten().collect()
     }
 
     /// The nodes that ended by themselves, each with its last words.
@@ -154,7 +161,7 @@ impl LocalCluster {
     fn primaries(&self) -> impl Iterator<Item = Report> {
         let mut primaries = self.live();
         primaries.retain(|node| matches!(node, NodeId::Primary(_)));
-        status::fetch(&self.file, &primaries, PATIENCE).into_iter().flatten().flatten()
+        status::fetch(&self.file, &primaries, self.patience).into_iter().flatten().flatten()
     }
 
     /// Names the leader of the moment, so that a fault and its undoing strike the same replica.
@@ -190,6 +197,11 @@ impl LocalCluster {
         }
         self.broadcast(state);
         Ok(())
+    }
+
+    /// Takes one of [`Options::variables`] from the processes that start from now on.
+    pub fn unset_variable(&self, name: &str) {
+        self.state().spawner.variables.retain(|&(it, _)| it != name);
     }
 
     /// Gives the target's processes, which must be down, the disks that they will come back with.
@@ -233,10 +245,8 @@ impl LocalCluster {
 
     /// Returns once every thread of `target` has stopped, so that it hears nothing that is sent afterwards.
     pub fn pause(&self, target: Target) -> Result<()> {
-        let target = self.resolve(target)?;
         self.begin_pause(target)?;
-        self.struck(&mut self.state().processes, target).into_iter().for_each(|it| it.wait_until_paused());
-        Ok(())
+        self.await_faults(OBEYS_WITHIN)
     }
 
     /// Only sends the signal. One thread must run to take it, and on a busy machine the others go on until then.
@@ -248,7 +258,14 @@ impl LocalCluster {
         self.signal(target, Signal::SIGCONT)
     }
 
+    /// Returns once the fault is in force at every node that is not paused.
     pub fn harm(&self, target: Target, harm: Harm) -> Result<FaultId> {
+        let fault = self.begin_harm(target, harm)?;
+        self.await_faults(OBEYS_WITHIN).map(|()| fault)
+    }
+
+    /// Only tells the nodes, which obey at their next turn.
+    pub fn begin_harm(&self, target: Target, harm: Harm) -> Result<FaultId> {
         let target = self.resolve(target)?;
         let mut state = self.state();
         let fault = state.active_faults.add(target, harm);
@@ -256,6 +273,18 @@ impl LocalCluster {
         Ok(fault)
     }
 
+    /// Waits until every pause, harm and healing so far has taken effect. Other threads' faults do not wait meanwhile.
+    pub fn await_faults(&self, patience: Duration) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let late = self.state().processes.iter_mut().find_map(|it| (!it.has_obeyed()).then_some(it.node));
+            let Some(node) = late else { return Ok(()) };
+            ensure!(start.elapsed() < patience, "a fault is not in force at {node} after {patience:?}");
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// Only tells the nodes, as [`Self::begin_harm`] does.
     pub fn heal(&self, fault: FaultId) {
         let mut state = self.state();
         state.active_faults.heal(fault);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -10,9 +12,8 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, Sender, bounded};
-use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
-use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use tidewater_config::Folder;
 use tidewater_node::{Directives, Usage, confine};
@@ -25,7 +26,7 @@ pub(crate) struct Spawner {
     executable: PathBuf,
     cores: BTreeMap<NodeId, usize>,
     background_core: Option<usize>,
-    variables: Vec<(&'static str, &'static str)>,
+    pub variables: Vec<(&'static str, &'static str)>,
     commands: Sender<Command>,
     children: Receiver<io::Result<Child>>,
 }
@@ -56,7 +57,7 @@ impl Spawner {
         })
     }
 
-    fn spawn(&mut self, folder: &Folder, node: NodeId) -> Result<Child> {
+    fn spawn(&mut self, folder: &Folder, node: NodeId, output: OwnedFd) -> Result<Child> {
         let log = folder.log(node);
         fs::create_dir_all(log.parent().expect("a log is in a folder"))?;
         let mut command = Command::new(&self.executable);
@@ -67,7 +68,7 @@ impl Spawner {
         command.envs(self.variables.iter().copied());
         command
             .stdin(Stdio::piped())
-            .stdout(Stdio::null())
+            .stdout(output)
             .stderr(File::options().create(true).append(true).open(log)?);
         // In a group of its own it misses the terminal's Ctrl-C, and is never taken for a crash.
         command.process_group(0);
@@ -90,13 +91,26 @@ pub(crate) struct Process {
     pub paused: bool,
     child: Option<Child>,
     directives: Option<Directives>,
+    /// Its standard output, with a byte for each set of directives that is in force.
+    receipts: Option<UnixStream>,
+    directives_sent: usize,
+    directives_obeyed: usize,
     /// What its earlier runs used.
     past: Usage,
 }
 
 impl Process {
     pub(crate) fn new(node: NodeId) -> Self {
-        Self { node, paused: false, child: None, directives: None, past: Usage::default() }
+        Self {
+            node,
+            paused: false,
+            child: None,
+            directives: None,
+            receipts: None,
+            directives_sent: 0,
+            directives_obeyed: 0,
+            past: Usage::default(),
+        }
     }
 
     /// The nodes that run in it.
@@ -114,8 +128,11 @@ impl Process {
 
     /// It waits for its first directives before it does anything.
     pub(crate) fn start(&mut self, spawner: &mut Spawner, folder: &Folder) -> Result<()> {
-        self.child =
-            Some(spawner.spawn(folder, self.node).with_context(|| format!("cannot start {}", self.node))?);
+        let (receipts, output) = UnixStream::pair()?;
+        receipts.set_nonblocking(true)?;
+        let child = spawner.spawn(folder, self.node, output.into());
+        self.child = Some(child.with_context(|| format!("cannot start {}", self.node))?);
+        self.receipts = Some(receipts);
         Ok(())
     }
 
@@ -126,7 +143,15 @@ impl Process {
             && pipe.write_all(&codec::encode(&directives)).is_ok()
         {
             self.directives = Some(directives);
+            self.directives_sent += 1;
         }
+        // The socket must never fill, even if nobody waits for what it says.
+        self.read_receipts();
+    }
+
+    fn read_receipts(&mut self) {
+        let Some(receipts) = &mut self.receipts else { return };
+        self.directives_obeyed += receipts.read(&mut [0; 256]).unwrap_or(0);
     }
 
     pub(crate) fn signal(&mut self, signal: Signal) {
@@ -139,11 +164,18 @@ impl Process {
         }
     }
 
-    pub(crate) fn wait_until_paused(&self) {
-        let Some(child) = self.child.as_ref().filter(|_| self.paused) else { return };
+    /// Whether all its threads have stopped if it is paused, and it obeys its last directives if it is not.
+    pub(crate) fn has_obeyed(&mut self) -> bool {
+        self.read_receipts();
+        let Some(child) = &self.child else { return true };
+        // It does nothing before its first directives, so those need no receipt.
+        if !self.paused && (self.directives_sent == 1 || self.directives_obeyed >= self.directives_sent) {
+            return true;
+        }
         // The state stays there to be read again, so an exit is still collected as usual.
-        let states = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
-        while waitid(Id::Pid(Pid::from_raw(child.id().cast_signed())), states) == Err(Errno::EINTR) {}
+        let mut states = WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT | WaitPidFlag::WNOHANG;
+        states.set(WaitPidFlag::WSTOPPED, self.paused);
+        waitid(Id::Pid(Pid::from_raw(child.id().cast_signed())), states) != Ok(WaitStatus::StillAlive)
     }
 
     /// They die together, and count as not started from now on, although each may take a while to die.

@@ -45,6 +45,8 @@ pub struct Report {
 struct Admin {
     venue: String,
     remotes: Vec<Remote>,
+    /// How long a node's own thread has to answer.
+    patience: Duration,
     /// Whether this is a gateway for customers: a public one, or any in a venue that has no public one.
     for_traders: bool,
     throttles: Arc<Mutex<ThrottleLog>>,
@@ -61,6 +63,7 @@ pub(crate) fn open(
     cluster: &ClusterFile,
     node: NodeId,
     remotes: Vec<Remote>,
+    least_outage: Duration,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let listener = listen(cluster, cluster.admin_address(node))?;
     for remote in &remotes {
@@ -70,6 +73,7 @@ pub(crate) fn open(
     let admin = Arc::new(Admin {
         venue: cluster.venue_id().to_string(),
         remotes,
+        patience: PATIENCE.max(least_outage),
         for_traders: matches!(node, NodeId::Gateway(id) if cluster.is_for_traders(id)),
         throttles: Arc::new(Mutex::new(ThrottleLog::new(started_ms))),
     });
@@ -127,7 +131,7 @@ async fn admit(socket: TcpStream, node: Remote) -> io::Result<TlsStream<TcpStrea
 async fn watch_throttles(admin: Arc<Admin>, mut writer: ThrottleWriter) {
     loop {
         sleep(THROTTLES_EVERY).await;
-        let ((responsive, status), at_ms) = (ask(&admin.remotes[0]).await, now().wall_ms);
+        let ((responsive, status), at_ms) = (ask(&admin.remotes[0], admin.patience).await, now().wall_ms);
         let shards = admin.remotes[0].cluster.borrow().shards;
         let mut log = admin.throttles.lock().await;
         let mut added = log.note(at_ms, responsive.then_some(&status));
@@ -148,8 +152,8 @@ async fn finalize(State(admin): Remotes, Query(order): Query<Finalize>) -> impl 
     (if answer.is_ok() { StatusCode::OK } else { StatusCode::CONFLICT }, Json(answer))
 }
 
-async fn ask(remote: &Remote) -> (bool, Status) {
-    match timeout(PATIENCE, remote.status()).await {
+async fn ask(remote: &Remote, patience: Duration) -> (bool, Status) {
+    match timeout(patience, remote.status()).await {
         Ok(Some(status)) => {
             remote.recent.lock().await.note(Instant::now(), &status);
             (true, status)
@@ -164,7 +168,7 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
     let usage = Usage::of(std::process::id()).unwrap_or_default();
     let mut reports = Vec::new();
     for remote in &admin.remotes {
-        let (responsive, mut status) = ask(remote).await;
+        let (responsive, mut status) = ask(remote, admin.patience).await;
         if admin.for_traders {
             status.add("taking_traders", &[], f64::from(status.waiting_for.is_none()));
         }
@@ -219,7 +223,7 @@ async fn prometheus(remotes: Remotes) -> impl IntoResponse {
 async fn log_readiness(remote: Remote) {
     let (node, mut logged) = (remote.node, Some(String::new()));
     loop {
-        let (_, Status { waiting_for, .. }) = ask(&remote).await;
+        let (_, Status { waiting_for, .. }) = ask(&remote, PATIENCE).await;
         if waiting_for != logged {
             match &waiting_for {
                 Some(waiting_for) => tracing::warn!(%node, waiting_for, "not ready"),

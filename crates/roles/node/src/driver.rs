@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, oneshot, watch};
 use crate::epochs::Epochs;
 use crate::following::Following;
 use crate::guard::Guard;
+use crate::launcher::Receipt;
 use crate::recent::Recent;
 use crate::stop::Stop;
 use crate::{Finalize, roll_call};
@@ -32,7 +33,7 @@ const LOOK_EVERY_US: Micros = 1_000_000;
 
 enum Request {
     Status(oneshot::Sender<Status>),
-    Faults(Faults),
+    Faults(Faults, Arc<Receipt>),
     Finalize(Finalizing),
 }
 
@@ -73,8 +74,8 @@ impl Remote {
         answered.await.map_err(|_| "it is stopping")?
     }
 
-    pub(crate) fn set_faults(&self, faults: Faults) {
-        if self.requests.send(Request::Faults(faults)).is_ok() {
+    pub(crate) fn set_faults(&self, faults: Faults, receipt: Arc<Receipt>) {
+        if self.requests.send(Request::Faults(faults, receipt)).is_ok() {
             (self.wake)();
         }
     }
@@ -209,7 +210,7 @@ impl Driver {
         while let Ok(request) = self.requests.try_recv() {
             match request {
                 Request::Status(answer) => drop(answer.send(self.status(machine, now))),
-                Request::Faults(faults) => self.net.set_faults(faults),
+                Request::Faults(faults, _receipt) => self.net.set_faults(faults),
                 Request::Finalize(asked) => self.finalizing.push(asked),
             }
         }

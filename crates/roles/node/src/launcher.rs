@@ -1,6 +1,8 @@
 //! A node's side of being run by a launcher on the same machine.
 
 use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
 use std::{io, process, thread};
 
 use anyhow::{Context, Result};
@@ -13,12 +15,21 @@ use tidewater_types::{Micros, NodeId};
 use crate::driver::Remote;
 
 /// What a launcher writes to a process's standard input, in Borsh, at the start and at each change.
-/// No network endpoint can inject a fault.
+/// The process writes one byte to its standard output once they are in force. No network endpoint can inject a fault.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Directives {
     pub faults: BTreeMap<NodeId, Faults>,
     /// Added to each synced write.
     pub disk_delay_us: Micros,
+}
+
+/// Each node of the process holds it until it obeys the directives, and the last to let go tells the launcher.
+pub(crate) struct Receipt;
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        io::stdout().write_all(b"\n").ok();
+    }
 }
 
 pub(crate) fn obey(remotes: Vec<Remote>) -> Result<()> {
@@ -27,8 +38,9 @@ pub(crate) fn obey(remotes: Vec<Remote>) -> Result<()> {
     let follow = move || -> io::Result<()> {
         let mut directives = Directives::deserialize_reader(&mut io::stdin().lock())?;
         tidewater_store::slow_down_disks(directives.disk_delay_us);
+        let receipt = Arc::new(Receipt);
         for remote in &remotes {
-            remote.set_faults(directives.faults.remove(&remote.node).unwrap_or_default());
+            remote.set_faults(directives.faults.remove(&remote.node).unwrap_or_default(), receipt.clone());
         }
         Ok(())
     };

@@ -135,7 +135,12 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(admin::open(cluster, node, remotes)?);
+    tasks.spawn(admin::open(
+        cluster,
+        node,
+        remotes,
+        std::time::Duration::from_micros(options.least_outage_us),
+    )?);
     let wakes = drivers.iter().map(|driver| driver.net.waker()).collect();
     tasks.spawn(shutdown.on_sigterm(Timers::of(&cluster.layout()), wakes)?);
     for (node, driver) in nodes.into_iter().zip(drivers) {

@@ -53,7 +53,7 @@ impl Copies {
             // two checks, since the first may end a pause of this process, with the verdict still unread.
             let limit_us = match copy.stage {
                 _ if copy.answered => cx.venue.outage_us + SILENCE_US,
-                Stage::Acked => ANSWER_TIMEOUT_US,
+                Stage::Acked => ANSWER_TIMEOUT_US.max(cx.venue.least_outage_us),
                 _ => cx.venue.least_outage_us + SILENCE_US,
             };
             let out_of_time = now_us >= copy.arrived_us + limit_us;

@@ -74,6 +74,7 @@ pub fn spawn(
         accepted: 0,
         opened_us: mono_us(),
         turn_timeout_us: TURN_TIMEOUT_US.max(least_outage_us),
+        handshake_timeout_us: HANDSHAKE_TIMEOUT_US.max(least_outage_us),
     };
     thread::Builder::new().name("gateway-door".to_owned()).spawn(|| acceptor.run()).map(drop)
 }
@@ -112,6 +113,7 @@ struct Acceptor<H> {
     /// When the backend last kept up, or a caller could have its turn although it did not.
     opened_us: Micros,
     turn_timeout_us: Micros,
+    handshake_timeout_us: Micros,
 }
 
 impl<H: Backend> Acceptor<H> {
@@ -122,7 +124,7 @@ impl<H: Backend> Acceptor<H> {
             let now_us = mono_us();
             self.greet(now_us);
             while let Some((&token, oldest)) = self.handshakes.first_key_value()
-                && now_us >= oldest.began_us + HANDSHAKE_TIMEOUT_US
+                && now_us >= oldest.began_us + self.handshake_timeout_us
             {
                 self.close(token);
             }

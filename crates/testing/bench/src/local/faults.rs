@@ -65,7 +65,7 @@ impl FaultInjector<'_> {
         let target = self.cluster.resolve(fault.target)?;
         let record = facts::fault(self.site, fault, target, clock::now_us());
         let mut cut = None;
-        let mut begin = |harm| self.cluster.harm(target, harm).map(|id| cut = Some(id));
+        let mut begin = |harm| self.cluster.begin_harm(target, harm).map(|id| cut = Some(id));
         match fault.harm {
             Harm::Kill(_) => {
                 holds().killed.push(target);
@@ -89,6 +89,11 @@ impl FaultInjector<'_> {
             Harm::SlowDisk { delay_us } => begin(cluster::Harm::SlowDisk(delay_us))?,
             // The generators inflict it.
             Harm::Deafen => {}
+        }
+        // A node that is slow to obey shortens the time in which the fault is surely in force, and does not delay its end.
+        if cut.is_some() || fault.harm == Harm::Pause {
+            let obeyed = self.cluster.await_faults(end_us.map_or(RESTARTING, clock::until));
+            obeyed.or_else(|error| end_us.map(drop).ok_or(error))?;
         }
         let struck_us = clock::now_us();
         if let Harm::Kill(disk) = fault.harm {
