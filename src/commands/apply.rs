@@ -98,8 +98,8 @@ fn check(args: &Args, rollout: &Rollout<'_>, before: &ClusterFile) -> Result<Opt
         bail!("{host} cannot be left out: it is not in the host list");
     }
     args.edit.authority.map(|step| Authority::is_due(&before.folder, step)).transpose()?;
-    let (now, _) =
-        Rollout { cluster: before, ..*rollout }.look(&Vec::from_iter(before.processes()), PATIENCE);
+    let (now, _) = Rollout { cluster: before, ..*rollout }
+        .look(&Vec::from_iter(before.processes()), super::patience(PATIENCE));
     rollout.check_nodes(&now).map_err(refuse)?;
     if let Some(loss) = rollout.lost_history(before, &now).filter(|_| !args.lose_history) {
         return Err(refuse(format!(
@@ -164,7 +164,7 @@ fn hand_out<'a>(rollout: &Rollout<'a>, step: Option<Rotation>) -> Result<Failure
     }
     let mut failures = Failures::new();
     for nodes in turns.values() {
-        let (now, reached) = rollout.look(nodes, PATIENCE);
+        let (now, reached) = rollout.look(nodes, super::patience(PATIENCE));
         let running =
             rollout.progress(nodes, &now)?.into_iter().filter(|&(_, it)| it != Progress::NotRunning);
         let mut untried = BTreeMap::<_, Vec<NodeId>>::new();
@@ -189,7 +189,7 @@ fn await_use(rollout: &Rollout<'_>, mut nodes: Vec<NodeId>) -> Result<()> {
     let start = Instant::now();
     while !nodes.is_empty() && start.elapsed() < HOST_PATIENCE {
         thread::sleep(LOOK_EVERY);
-        let progress = rollout.progress(&nodes, &rollout.look(&nodes, PATIENCE).0)?;
+        let progress = rollout.progress(&nodes, &rollout.look(&nodes, super::patience(PATIENCE)).0)?;
         nodes.retain(|node| progress[node] == Progress::HasOtherFiles);
     }
     Ok(())
@@ -198,7 +198,7 @@ fn await_use(rollout: &Rollout<'_>, mut nodes: Vec<NodeId>) -> Result<()> {
 /// Returns whether nothing is left to do.
 fn report(rollout: &Rollout<'_>, failures: &Failures<'_>) -> Result<bool> {
     let (cluster, nodes) = (rollout.cluster, Vec::from_iter(rollout.processes()));
-    let (now, _) = rollout.look(&nodes, PATIENCE);
+    let (now, _) = rollout.look(&nodes, super::patience(PATIENCE));
     let mut left = BTreeMap::<_, Vec<NodeId>>::new();
     for (node, progress) in
         rollout.progress(&nodes, &now)?.into_iter().filter(|&(_, it)| it != Progress::Done)

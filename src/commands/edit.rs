@@ -72,7 +72,7 @@ impl<'a> Checked<'a> {
         let hosts =
             written.numbered(before.as_ref()).map_err(|it| anyhow!("{}: {it}", args.hosts.display()))?;
         let sample = OnceCell::new();
-        let look = |before| sample.get_or_init(|| Sample::take(before, PATIENCE));
+        let look = |before| sample.get_or_init(|| Sample::take(before, super::patience(PATIENCE)));
         let shrinking = before.as_ref().filter(|before| hosts.removes_workers(before));
         let retired = shrinking.map(|before| check_retired(before, look(before)));
         let edit = Edit {

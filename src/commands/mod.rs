@@ -21,9 +21,18 @@ mod up;
 mod verify;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// The venue's folder, unless `--dir` or `TIDEWATER_DIR` names another.
 const DEFAULT_DIR: &str = "tidewater-data";
+
+const OUTAGE_VARIABLE: &str = "TIDEWATER_OUTAGE_MS";
+
+/// How long a command waits for an answer. On a test machine that may stall, that is as long as the nodes overlook a pause.
+fn patience(usual: Duration) -> Duration {
+    let outage_ms = std::env::var(OUTAGE_VARIABLE).ok().and_then(|text| text.parse().ok());
+    usual.max(Duration::from_millis(outage_ms.unwrap_or(0)))
+}
 
 #[derive(clap::Args)]
 struct Machine {

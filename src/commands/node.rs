@@ -38,7 +38,7 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
     /// For a primary or a gateway: no shorter pause of the venue is an outage. Raise it only on a venue for tests, whose
     /// machine may stall: takes then trade at once against quotes that makers could not cancel
-    #[arg(long, env = "TIDEWATER_OUTAGE_MS", value_parser = clap::value_parser!(u64).range(1_000..=600_000))]
+    #[arg(long, env = super::OUTAGE_VARIABLE, value_parser = clap::value_parser!(u64).range(1_000..=600_000))]
     outage_ms: Option<u64>,
     #[arg(long, env = "TIDEWATER_API_CONNECTIONS", hide = true)]
     api_connections: Option<NonZeroUsize>,

@@ -34,9 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !args.ok_to_stop.is_empty() {
         return ok_to_stop(&cluster, &args.ok_to_stop, args.json);
     }
-    let before = Sample::take(&cluster, PATIENCE);
+    let before = Sample::take(&cluster, super::patience(PATIENCE));
     thread::sleep(INTERVAL);
-    let overview = Overview::new(&cluster, &before, &Sample::take(&cluster, PATIENCE));
+    let overview = Overview::new(&cluster, &before, &Sample::take(&cluster, super::patience(PATIENCE)));
     if args.json {
         print(serde_json::to_string_pretty(&overview)?)?;
     } else {
@@ -51,7 +51,7 @@ fn ok_to_stop(cluster: &ClusterFile, names: &[NodeName], json: bool) -> anyhow::
     for node in &nodes {
         anyhow::ensure!(cluster.nodes().any(|it| it == *node), "this venue has no {node}");
     }
-    let clearance = Clearance::to_stop(&nodes, cluster, &Sample::take(cluster, PATIENCE));
+    let clearance = Clearance::to_stop(&nodes, cluster, &Sample::take(cluster, super::patience(PATIENCE)));
     if json {
         print(serde_json::to_string_pretty(&clearance)?)?;
     } else {

@@ -7,8 +7,9 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use procfs::process::{Process, all_processes};
 use serde_json::Value;
+use tidewater_types::client::fresh_key;
 
-use crate::calm::{OUTLAST_STALLS, keep_clear_of_the_hour};
+use crate::calm::{OUTLAST_STALLS, keep_clear_of_the_hour_for, set_calm};
 use crate::clock::{DAY_S, ahead};
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, get, room_for_a_venue, succeed,
@@ -20,6 +21,7 @@ pub fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
 }
 
 fn run_up(command: &mut Command) -> (Running, Vec<String>) {
+    set_calm(command.get_current_dir().unwrap(), true);
     let mut up = Running(command.envs([OUTLAST_STALLS]).stdout(Stdio::piped()).spawn().unwrap());
     let lines =
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().map(|line| line.unwrap().trim().to_owned());
@@ -37,7 +39,7 @@ fn children(parent: &Running) -> Vec<Process> {
 fn the_printed_commands_trade_and_the_next_run_carries_on() {
     let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let dir = dir.path();
-    keep_clear_of_the_hour();
+    keep_clear_of_the_hour_for(4);
     // A new venue takes the lowest free block of ports. This one gets a higher, which no other wants while it is down.
     let lowest = Vec::from_iter((7_000..9_000).step_by(100).map(|it| TcpListener::bind(("127.0.0.1", it))));
     let (mut first, guide) = up(dir, "--topology metro --still");
@@ -177,4 +179,22 @@ fn prices_posted_by_hand_stand_on_a_still_venue() {
     (3..103).for_each(|number| _ = succeed(dir, &format!("operator price DEMO{number}-PERP 100.5")));
     let listed: Value = serde_json::from_str(&succeed(dir, "markets --json")).unwrap();
     assert_eq!(listed["markets"].as_array().unwrap().iter().filter(|it| it["mark"] == "100.5").count(), 100);
+}
+
+#[test]
+fn a_price_that_is_slow_to_arrive_stands_on_a_still_venue_and_a_far_one_is_borne_out() {
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    let (_venue, _) = up(dir, "--topology local --still");
+    let mark = |market: &str| {
+        let listed: Value = serde_json::from_str(&succeed(dir, &format!("tickers {market} --json"))).unwrap();
+        listed["tickers"][0]["mark"].as_str().unwrap().to_owned()
+    };
+    // The demo repeats the old price twice while this one is on its way.
+    let key = fresh_key();
+    std::thread::sleep(std::time::Duration::from_millis(2_500));
+    succeed(dir, &format!("operator price DEMO3-PERP 100.5 --key {key}"));
+    succeed(dir, "operator price DEMO4-PERP 200");
+    eventually("the far price as the mark", || mark("DEMO4-PERP") == "200");
+    assert_eq!(mark("DEMO3-PERP"), "100.5");
 }

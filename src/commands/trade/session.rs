@@ -123,7 +123,8 @@ impl Venue {
             path.display()
         );
         let cluster = ClusterFile::load(&path)?;
-        let mut options = Options { patience: PATIENCE, preferred: 1, ..Options::from_cluster(&cluster)? };
+        let patience = crate::commands::patience(PATIENCE);
+        let mut options = Options { patience, preferred: 1, ..Options::from_cluster(&cluster)? };
         ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
         options.gateways.rotate_left(self.gateway);
         if ROLES.contains(&signer) {

@@ -40,7 +40,7 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
         execute(operator, [operate(Operation::ListMarket(spec))]).await?;
     }
     execute(operator, missing.map(|spec| operate(Operation::ListMarket(spec)))).await?;
-    post_prices(oracle, oracle.client().fresh_key(), |_| None).await?;
+    post_prices(oracle, |_| None).await?;
 
     for (number, name) in (0..).zip(OWNERS.into_iter().chain([AGENT])) {
         let path = folder.sender_key(name);
@@ -103,26 +103,54 @@ async fn is_missing(operator: &Sender, account: AccountId) -> Result<bool, Error
     }
 }
 
-/// Posts the prices that `step` gives, and returns those. Each other market's last price is repeated, so that one
-/// posted by hand stands, and a far one is borne out.
-///
-/// Of two prices, the greater key stands. So one posted by hand is undone only if it was on its way from before `key` was
-/// made until this call.
+/// Posts the prices that `step` gives, and returns those. Each other market's last price is repeated, so that a far one is
+/// borne out. Of two prices the greater key stands, so this undoes one that is on its way.
 pub async fn post_prices(
     oracle: &Sender,
-    key: Key,
     mut step: impl FnMut(&MarketView) -> Option<Price>,
 ) -> Result<Vec<(MarketId, Price)>> {
-    let (markets, risks) = (oracle.markets().await?, oracle.risk().await?);
+    let key = oracle.client().fresh_key();
     let (mut prices, mut moved) = (Vec::new(), Vec::new());
-    for (market, risk) in markets.iter().zip(risks).filter(|(_, risk)| !risk.delisted) {
-        let next = if risk.pending_price.is_none() { step(market) } else { None };
+    for (market, pending) in last_prices(oracle).await? {
+        let next = if pending.is_none() { step(&market) } else { None };
         moved.extend(next.map(|price| (market.id, price)));
-        prices.push((market.id, next.or(risk.pending_price).unwrap_or(market.mark)));
+        prices.push((market.id, next.or(pending).unwrap_or(market.mark)));
+    }
+    send_prices(oracle, key, prices).await.map(|()| moved)
+}
+
+/// Repeats each market's last price, under keys that were made before this call. So a price that was posted by hand
+/// stands if its key is greater, however late it runs.
+///
+/// Marks go under `old_key`. A far price is borne out only by a greater key than its own, so those go under `recent_key`.
+pub async fn repeat_prices(oracle: &Sender, old_key: Key, recent_key: Key) -> Result<()> {
+    let (mut marks, mut far) = (Vec::new(), Vec::new());
+    for (market, pending) in last_prices(oracle).await? {
+        match pending {
+            Some(price) => far.push((market.id, price)),
+            None => marks.push((market.id, market.mark)),
+        }
+    }
+    let (marks, far) =
+        tokio::join!(send_prices(oracle, old_key, marks), send_prices(oracle, recent_key, far));
+    marks.and(far)
+}
+
+/// Each market that is listed, with its pending price.
+async fn last_prices(oracle: &Sender) -> Result<impl Iterator<Item = (MarketView, Option<Price>)>> {
+    // In this order, a far price that becomes the mark between the two is never taken for withdrawn.
+    let (risks, markets) = (oracle.risk().await?, oracle.markets().await?);
+    let listed = markets.into_iter().zip(risks).filter(|(_, risk)| !risk.delisted);
+    Ok(listed.map(|(market, risk)| (market, risk.pending_price)))
+}
+
+async fn send_prices(oracle: &Sender, key: Key, prices: Vec<(MarketId, Price)>) -> Result<()> {
+    if prices.is_empty() {
+        return Ok(());
     }
     match oracle.resubmit(key, Action::Prices(prices)).await.await?.effect {
         Effect::Rejected(rejection) => bail!(rejection),
-        _ => Ok(moved),
+        _ => Ok(()),
     }
 }
 

@@ -9,13 +9,19 @@ use tidewater_client::Sender;
 use tidewater_node::LogQueue;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::Transfer;
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::query::MarketView;
-use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
+use tidewater_types::{
+    AccountId, Action, Effect, Key, MarketId, Money, Order, Price, Side, Size, TimeInForce, UnixMillis,
+};
 
 use super::crash::Crash;
 use super::demo::{self, MAJORS, MAKERS_ACCOUNT};
 
 const ROUND: Duration = Duration::from_secs(1);
+/// The age of the key under which a still venue repeats its marks. A price that is posted by hand has this long to run,
+/// and the repeat has the rest of a key's life.
+const REPEATS_AGE_MS: u64 = KEY_LIFETIME_MS - 3_000;
 /// The majors move in every round, and each other market in one of this many.
 const ROUNDS_PER_TURN: usize = 10;
 /// A price moves by at most this many ticks at a time, and stays within ten times that of where it began.
@@ -30,6 +36,7 @@ const TAKERS_MONEY: Money = Money(2_000_000 * 1_000_000);
 
 pub struct Life {
     oracle: Sender,
+    began: UnixMillis,
     /// It owns the taker's account too.
     maker: Sender,
     takers_account: Option<AccountId>,
@@ -40,23 +47,29 @@ pub struct Life {
 
 impl Life {
     pub fn new(oracle: Sender, maker: Sender, crash: Option<Crash>) -> Self {
-        Self { oracle, maker, takers_account: None, offsets: BTreeMap::new(), crash }
+        let began = oracle.client().fresh_key().created();
+        Self { oracle, began, maker, takers_account: None, offsets: BTreeMap::new(), crash }
     }
 
     /// A still venue only has its prices repeated. Without that its markets would take only cancels.
     pub async fn run(mut self, is_still: bool) {
         for round in 0.. {
-            // It is made a round ahead, so that a price posted by hand before it has time to run and be read.
-            let early_key = self.oracle.client().fresh_key();
+            let recent_key = self.oracle.client().fresh_key();
             tokio::time::sleep(ROUND).await;
             let played = match is_still {
-                true => demo::post_prices(&self.oracle, early_key, |_| None).await.map(drop),
+                true => demo::repeat_prices(&self.oracle, self.old_key(round), recent_key).await,
                 false => self.play(round).await,
             };
             if let Err(error) = played {
                 LogQueue::push(format!("The demo missed a round: {error}\n"));
             }
         }
+    }
+
+    /// It is no older than this run, since the set-up's prices would overtake it.
+    fn old_key(&self, round: usize) -> Key {
+        let created = self.oracle.client().now().saturating_sub(REPEATS_AGE_MS);
+        Key::new(created.max(self.began), round as u128)
     }
 
     async fn play(&mut self, round: usize) -> Result<()> {
@@ -75,7 +88,7 @@ impl Life {
             let drift = self.crash.as_ref().map_or(0, |crash| crash.drift(round, market));
             Some(Price(market.mark.0.saturating_add_signed(offset - before.unwrap_or(0) + drift).max(1)))
         };
-        let moved = demo::post_prices(&self.oracle, self.oracle.client().fresh_key(), step).await?;
+        let moved = demo::post_prices(&self.oracle, step).await?;
 
         // A run of 0.1.0 left plain orders, which no ladder replaces.
         let clear =

@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn serve(cluster: &LocalCluster, is_still: bool, scenario: Option<Scenario>) -> Result<()> {
     let file = cluster.file();
     follow_this_machines_clock(file).await.context("cannot set the venue's clock")?;
-    let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
+    let client = connect(file).await?;
     let log_in = async |path: PathBuf| demo::log_in(&client, &path).await;
     let operator = log_in(file.folder.operator_key()).await?;
     let oracle = log_in(file.folder.oracle_key()).await?;
@@ -116,13 +116,14 @@ async fn serve(cluster: &LocalCluster, is_still: bool, scenario: Option<Scenario
     let opening = victim.map(|account| format!("/?account={account}")).unwrap_or_default();
     let screen_url = format!("http://{}{opening}", screen.local_addr()?);
     let demo = screen::Demo { file: file.clone(), client, accounts, story, authorising: Default::default() };
+    let life = life::Life::new(oracle, maker, crash);
     // Prices must go on, whether or not anybody reads what this prints.
     let (shown, page) = (file.clone(), dashboard.address()?);
     std::thread::spawn(move || print_guide(&shown, &screen_url, page));
     let end = tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-        () = life::Life::new(oracle, maker, crash).run(is_still) => Ok(()),
+        () = life.run(is_still) => Ok(()),
         error = dashboard.serve() => error,
         error = plain::serve(plain, file) => error,
         error = screen::serve(screen, demo) => error,
@@ -132,9 +133,19 @@ async fn serve(cluster: &LocalCluster, is_still: bool, scenario: Option<Scenario
     end
 }
 
+/// For one login or query, of the demo or of its screen.
+fn request_patience() -> Duration {
+    super::patience(Duration::from_secs(10))
+}
+
+async fn connect(file: &ClusterFile) -> Result<Client> {
+    let usual = tidewater_client::Options::from_cluster(file)?;
+    Ok(Client::connect(tidewater_client::Options { patience: request_patience(), ..usual }).await?)
+}
+
 /// A venue that has been down for long waits for its operator to say that the clock is right. Here there is only one.
 async fn follow_this_machines_clock(file: &ClusterFile) -> Result<()> {
-    let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
+    let client = connect(file).await?;
     let operator = demo::log_in(&client, &file.folder.operator_key()).await?;
     if clock::lead_ms(client.now()).is_some() {
         demo::execute(&operator, [Action::Operate(Operation::Control(Control::SetClock).into())]).await?;

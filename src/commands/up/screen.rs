@@ -84,7 +84,8 @@ fn is_own_page(own: SocketAddr, method: &Method, headers: &HeaderMap) -> bool {
 }
 
 async fn describe(State(demo): State<Arc<Demo>>) -> Json<Value> {
-    Json(json!({ "accounts": demo.accounts, "story": *demo.story.borrow() }))
+    let patience_ms = super::request_patience().as_millis();
+    Json(json!({ "accounts": demo.accounts, "story": *demo.story.borrow(), "patience_ms": patience_ms }))
 }
 
 #[derive(Deserialize)]

@@ -37,7 +37,7 @@ export async function logIn(client: Client, account: number, keys: Keys): Promis
 
 /** On a connection of its own, which forgets every key that was used on it. */
 async function briefly<T>(site: Site, work: (client: Client) => Promise<T>): Promise<T> {
-  const client = connect(site);
+  const client = connect(site, site.patienceMs);
   return work(client).finally(() => client.close());
 }
 

@@ -13,12 +13,15 @@ export interface DemoAccount {
 interface Demo {
   accounts: DemoAccount[];
   story: string;
+  patience_ms: number;
 }
 
 export interface Site {
   gateways: string[];
   /** Empty on a deployed venue. */
   demoAccounts: DemoAccount[];
+  /** How long a step of an authorisation may take, if the server says. */
+  patienceMs: number | undefined;
 }
 
 async function ask(path: string, how?: RequestInit): Promise<Response> {
@@ -31,17 +34,26 @@ const readDemo = async (): Promise<Demo> => (await (await ask("/demo")).json()) 
 
 export async function loadSite(): Promise<Site> {
   const venue = (await (await ask("/screen/venue.json")).json()) as { gateways: string[]; demo: boolean };
+  const demo = venue.demo ? await readDemo() : undefined;
   return {
     gateways: venue.gateways.map((it) => new URL(it, location.href).href),
-    demoAccounts: venue.demo ? (await readDemo()).accounts : [],
+    demoAccounts: demo?.accounts ?? [],
+    patienceMs: demo?.patience_ms,
   };
 }
 
-export const connect = (site: Site): Client => new Client({ gateways: site.gateways, preferred: 1 });
+export const connect = (site: Site, patienceMs?: number): Client =>
+  new Client({ gateways: site.gateways, preferred: 1, patienceMs });
 
 export const story: Source<string> = polled(1000, async () => (await readDemo()).story);
 
 export async function authoriseInDemo(account: number, code: string): Promise<void> {
   const body = JSON.stringify({ account, code });
-  await ask("/demo/authorise", { method: "POST", headers: { "content-type": "application/json" }, body });
+  // The server limits each of its steps, and names the one that fails.
+  await ask("/demo/authorise", {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body,
+    signal: null,
+  });
 }

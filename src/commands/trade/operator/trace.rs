@@ -101,7 +101,10 @@ pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
 /// Until rules 6 run, a gateway may be of release 0.5.0, which would close the connection that asked.
 fn tells_stalls(session: &Session) -> bool {
     let primaries = Vec::from_iter(ReplicaId::all().map(NodeId::Primary));
-    let mut reports = status::fetch(&session.cluster, &primaries, PATIENCE).into_iter().flatten().flatten();
+    let mut reports = status::fetch(&session.cluster, &primaries, crate::commands::patience(PATIENCE))
+        .into_iter()
+        .flatten()
+        .flatten();
     reports.any(|it| status::metric(&it, "rules") >= Some(Rules::V6.0.into()))
 }
 
@@ -223,7 +226,7 @@ fn throttled(session: &Session, query: ThrottleQuery) -> Option<Vec<(Class, u32)
     std::thread::sleep(Duration::from_millis(known_in_ms.min(2 * ThrottleQuery::DELAY_MS)));
     let (mut refused, mut complete) = (BTreeMap::new(), true);
     let (cluster, most_shards) = (&session.cluster, session.cluster.most_shards_ever());
-    for answer in status::throttles(cluster, query, PATIENCE) {
+    for answer in status::throttles(cluster, query, crate::commands::patience(PATIENCE)) {
         let answer = answer.unwrap_or_default();
         // A worker that was removed has taken its memory with it.
         complete &= answer.complete && answer.shards.unwrap_or(most_shards) <= cluster.shards;
