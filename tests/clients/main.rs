@@ -30,6 +30,7 @@ mod released;
 mod risk;
 mod screen;
 mod sick;
+mod slow_enrolment;
 mod stolen_gateway;
 mod stored;
 mod support;

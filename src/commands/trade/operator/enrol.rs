@@ -18,7 +18,8 @@ use super::sheet::{self, Claims, Customer};
 use crate::commands::table::{print, remark};
 use crate::commands::trade::session::Session;
 
-const LOOK_UPS_AT_ONCE: usize = 256;
+/// No more than the client asks at once, so that none spends its patience waiting for a turn.
+const LOOK_UPS_AT_ONCE: usize = 32;
 const NEW: &str = "enrolled";
 const REPEATED: &str = "enrolled before";
 
