@@ -93,6 +93,7 @@ def main(command: list[str]) -> int:
         print("This system allows no network namespace, so the test shares the machine's ports.", file=sys.stderr)
     # The name is short, since a Unix socket's whole path must fit in 108 bytes.
     folder = os.environ["TMPDIR"] = tempfile.mkdtemp(prefix="tidewater-")
+    os.environ["TIDEWATER_TEST_OWNS_TMPDIR"] = "1"
     every_s = float(os.environ.get("TIDEWATER_TEST_STALL_EVERY_S", 0))
     code = run_with_stalls(command, every_s) if every_s else subprocess.call(command)
     if code != 0 and os.listdir(folder):

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
+use tidewater_types::{MarketId, Price};
 
 use crate::assert_says;
 use crate::cli::run;
@@ -17,6 +18,7 @@ async fn an_owner_sets_a_budget_hears_of_its_breach_lifts_it_and_closes_what_the
     let mut feed = alice.subscribe(Topic::Account(ALICE), None).await.unwrap();
     ok("operator list-market M 100 --tick 0.01 --lot 1 --taker-fee-ppm 0 --maker-fee-ppm 0");
     ok("operator price M 100");
+    venue.keep_priced(MarketId(1), Some(Price(10_000)));
     ok("place sell 100 M 100 --as bob --account 1");
     ok("place buy 100 M 99.2 --as bob --account 1");
 
@@ -28,6 +30,7 @@ async fn an_owner_sets_a_budget_hears_of_its_breach_lifts_it_and_closes_what_the
     ok("place buy 10 M 100 --as agent");
     assert_says(ok("grants --mine --as agent"), "1000 of 1000");
 
+    venue.keep_priced(MarketId(1), Some(Price(9_960)));
     ok("operator price M 99.6");
     let breach = loop {
         let Update::Account(records) = feed.next().await.unwrap().1 else { continue };

@@ -7,13 +7,18 @@ use tidewater_cluster::Target;
 use tidewater_types::{Key, NodeId, ReplicaId};
 
 use crate::assert_says;
-use crate::support::Venue;
+use crate::support::{Venue, patience_in};
 
 /// Runs a command line, checks its exit code, and returns all that it wrote.
 #[track_caller]
 pub fn run(folder: &std::path::Path, line: &str, code: i32) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    let output = command.args(line.split(' ')).env("TIDEWATER_DIR", folder).output().unwrap();
+    let output = command
+        .args(line.split(' '))
+        .env("TIDEWATER_DIR", folder)
+        .envs(patience_in(folder))
+        .output()
+        .unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(output.status.code(), Some(code), "{line}: {said}");
     said
@@ -198,7 +203,10 @@ async fn watch_shows_a_rejected_order_in_a_market_that_was_listed_after_it_began
 
     let venue = Venue::start().await;
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    command.args(["watch", "account", "--from", "1"]).env("TIDEWATER_DIR", venue.path());
+    command
+        .args(["watch", "account", "--from", "1"])
+        .env("TIDEWATER_DIR", venue.path())
+        .envs(patience_in(venue.path()));
     let mut watch = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
     let mut line = lines.next_line().await.unwrap().unwrap();

@@ -36,9 +36,11 @@ fn has_run_apart() -> bool {
         "--nocapture",
         thread::current().name().unwrap(),
     ]);
-    let output = command.env(INSIDE, "1").env("TMPDIR", "/dev/shm").output().unwrap();
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let output = command.env(INSIDE, "1").env("TMPDIR", folder.path()).output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(output.status.success() && said.contains("1 passed"), "{said}");
+    let has_passed = output.status.success() && said.contains("1 passed");
+    assert!(has_passed, "{said}\nThe test's files are kept in {}", folder.keep().display());
     println!("{said}");
     true
 }

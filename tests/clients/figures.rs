@@ -145,43 +145,45 @@ async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_burst
         serde_json::from_str(&text.unwrap()).unwrap()
     };
 
-    let (mut maker, mut views) = (Maker::join(&venue).await, Vec::new());
+    let mut maker = Maker::join(&venue).await;
     // When each burst began, and the maker's counts before it.
     let mut rounds = Vec::new();
-    for round in 0..10 {
+    // The page averages over its last 5 s, which a stall shifts. So it must agree at every look of five rounds in a row.
+    let (mut agreeing_rounds, mut last_difference) = (0, String::new());
+    while agreeing_rounds < 5 {
+        assert!(rounds.len() < 300, "the page does not stay with the outcomes: {last_difference}");
         let began = Instant::now();
         rounds.push((began, maker.ran, maker.throttled));
         maker.requote().await;
-        while began.elapsed() < Duration::from_secs(1) {
+        agreeing_rounds += usize::from(rounds.len() > 5);
+        loop {
             let view = look();
-            // The page averages over 5 s, so it is held to the outcomes of those. A stall makes them differ from the whole run's.
             let first = rounds.iter().find(|(began, ..)| began.elapsed() < Duration::from_secs(5));
             let (_, ran, throttled) = first.or(rounds.last()).unwrap();
             let (ran, throttled) = (maker.ran - ran, maker.throttled - throttled);
-            views.extend((round >= 5).then_some((view, throttled / (throttled + ran))));
+            let part = throttled / (throttled + ran);
+            if shown_part(&view).is_none_or(|shown| (shown - part).abs() >= 0.25) || part.is_nan() {
+                agreeing_rounds = 0;
+                last_difference = format!("{part:.2} was throttled: {} {}", view["holders"], view["classes"]);
+            }
             sleep(Duration::from_millis(200)).await;
+            if began.elapsed() >= Duration::from_secs(1) {
+                break;
+            }
         }
     }
     assert!(maker.ran > 0.0 && maker.throttled > 0.0, "{} ran, {} throttled", maker.ran, maker.throttled);
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(total(&venue, "admission_throttled_total", ("class", "make")), maker.throttled);
-    // What the engine throttles is taken off what passes next. So the counts are equal once enough has passed.
-    venue.operate(Operation::SetCapacity { per_second: 1_000_000 }).await;
-    eventually("the admitted count is what ran", async || {
-        maker.requote().await;
-        total(&venue, "admission_admitted_total", ("class", "make")) == maker.ran
-    })
-    .await;
+    let counted = ["admitted", "throttled"]
+        .map(|it| total(&venue, &format!("admission_{it}_total"), ("class", "make")));
+    assert_eq!(counted, [maker.ran, maker.throttled]);
+}
 
-    for (view, part) in &views {
-        let of_makers = |list: &str| {
-            let row = view[list].as_array().unwrap().iter().find(|it| it["class"] == "make");
-            row.unwrap_or_else(|| panic!("no row in {}", view[list]))
-        };
-        let (holder, class) = (of_makers("holders"), of_makers("classes"));
-        let per_s = |row: &Value, name: &str| row[name].as_f64().unwrap();
-        let shown = per_s(holder, "throttled_per_s") / per_s(holder, "offered_per_s");
-        assert!((shown - part).abs() < 0.25, "{holder}, where {part:.2} was throttled");
-        assert!(per_s(class, "admitted_per_s") > 0.0 && per_s(class, "throttled_per_s") > 0.0, "{class}");
-    }
+/// The part of the maker's offers that the page shows as throttled, if its class shows both throttled and admitted ones.
+fn shown_part(view: &Value) -> Option<f64> {
+    let per_s = |list: &str, name: &str| {
+        let row = view[list].as_array()?.iter().find(|it| it["class"] == "make")?;
+        row[name].as_f64().filter(|&rate| rate > 0.0)
+    };
+    per_s("classes", "admitted_per_s").and(per_s("classes", "throttled_per_s"))?;
+    Some(per_s("holders", "throttled_per_s")? / per_s("holders", "offered_per_s")?)
 }

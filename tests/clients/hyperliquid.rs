@@ -11,35 +11,61 @@ use tokio::process::Command;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::python::installed;
-use crate::support::{ALICE, Http, Venue, WebSocket, catch_up, link};
+use crate::support::{ALICE, Http, OUTLAST_STALLS, Venue, WebSocket, catch_up, link};
 use crate::{assert_says, eventually};
 
-async fn pytest(files: &str) {
+async fn pytest(file: &str) {
     let (mut python, venue) =
         (Command::new(installed("hyperliquid").join("bin/python")), Venue::start().await);
     python
-        .args(format!("-B -m pytest -v -p no:cacheprovider --tb short {files}").split(' '))
+        .args(format!("-B -m pytest -v -p no:cacheprovider --tb short {file}").split(' '))
         .args(["-o", "faulthandler_timeout=300", "-o", "faulthandler_exit_on_timeout=true"])
         .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/hyperliquid"))
         .env("TIDEWATER_DIR", venue.path())
         .env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"))
+        .envs([OUTLAST_STALLS])
         .kill_on_drop(true);
     assert!(python.status().await.unwrap().success());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn its_sdk_and_ccxt_trade_unmodified() {
-    pytest("--ignore test_markets.py --ignore test_triggers.py --ignore test_budgets.py").await;
-}
+/// Each file of `tests/hyperliquid` is a test, with a venue and a time limit of its own.
+mod its_sdk_and_ccxt_trade_unmodified {
+    use std::collections::BTreeSet;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn its_sdk_and_ccxt_trade_unmodified_in_markets_that_are_listed_later() {
-    pytest("test_markets.py test_triggers.py").await;
-}
+    macro_rules! files {
+        ($($name:ident),*) => {
+            const FILES: &[&str] = &[$(concat!("test_", stringify!($name), ".py")),*];
+            $(
+                #[tokio::test(flavor = "multi_thread")]
+                async fn $name() {
+                    super::pytest(concat!("test_", stringify!($name), ".py")).await;
+                }
+            )*
+        };
+    }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_budget_stops_a_loop_through_ccxt_and_a_position_held_through_a_slide() {
-    pytest("test_budgets.py").await;
+    files!(
+        authority,
+        budgets,
+        ccxt,
+        closing,
+        fields,
+        history,
+        leverage,
+        markets,
+        outcomes,
+        sdk,
+        state_channels,
+        triggers
+    );
+
+    #[test]
+    fn no_file_is_left_out() {
+        let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hyperliquid")).unwrap();
+        let names = folder.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        let found = BTreeSet::from_iter(names.filter(|name| name.starts_with("test_")));
+        assert_eq!(found, FILES.iter().map(|&name| name.to_owned()).collect());
+    }
 }
 
 fn bid(price: &str) -> Value {

@@ -1,7 +1,7 @@
 //! Leverage, tiers, a holder's fees and a supervisor, from the command line and the Rust client.
 
 use tidewater_types::margin::Tier;
-use tidewater_types::{Money, Price};
+use tidewater_types::{MarketId, Money, Price};
 
 use crate::cli::run;
 use crate::support::{ALICE, Venue, catch_up};
@@ -13,6 +13,7 @@ async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
     let (ok, rejected) = (|line: &str| run(venue.path(), line, 0), |line: &str| run(venue.path(), line, 1));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
     ok("operator price M 100");
+    venue.keep_priced(MarketId(1), Some(Price(10_000)));
     assert_says(rejected("operator tiers M 5:2 9:4"), "leverages must fall");
     ok("operator tiers M 5:4 50:2");
     ok("operator fees alice --maker-fee-ppm -50 --taker-fee-ppm 0");
@@ -20,19 +21,17 @@ async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
     assert_says(rejected("leverage M 21 --isolated"), "from 1 to the market's greatest");
     ok("leverage M 10 --isolated");
 
-    // On a slow machine the mark could otherwise go stale.
-    let priced = |line: &str| (ok("operator price M 100"), ok(line)).1;
-    priced("place sell 10 M 100 --as bob --account 1");
-    assert_says(priced("place buy 10 M 100"), "fee 0");
-    priced("move-margin M 60");
-    priced("move-margin M -10");
+    ok("place sell 10 M 100 --as bob --account 1");
+    assert_says(ok("place buy 10 M 100"), "fee 0");
+    ok("move-margin M 60");
+    ok("move-margin M -10");
     assert_says(ok("margin"), "own margin");
     assert_says(rejected("leverage M --cross"), "no position or order");
 
     ok("operator reduce-only M");
-    assert_says(priced("tickers"), "reduce-only");
+    assert_says(ok("tickers"), "reduce-only");
     assert_says(ok("markets"), "20,5:4,50:2");
-    priced("place sell 1 M 105 --expires-in 3600");
+    ok("place sell 1 M 105 --expires-in 3600");
     ok("grant bob --supervisor");
     for (line, word) in [
         ("account", "(supervisor)"),

@@ -6,7 +6,7 @@ use tidewater_types::action::Operation;
 use tidewater_types::client::{Topic, Update, fresh_key};
 use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
-use tidewater_types::{MarketId, Side, TimeInForce};
+use tidewater_types::{MarketId, Price, Side, TimeInForce};
 
 use crate::cli::{key_of, run};
 use crate::support::{ALICE, BOB, Http, MARK, Venue, WebSocket, order};
@@ -83,6 +83,7 @@ async fn labels_accounts_and_the_numbers_behind_outcomes() {
     let (ok, rejected) = (|line: &str| run(venue.path(), line, 0), |line: &str| run(venue.path(), line, 1));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
     ok("operator price M 100");
+    venue.keep_priced(MarketId(1), Some(Price(10_000)));
 
     let placed = ok("place BUY 10 m 99 --label bid-1");
     ok("place buy 2 M 98");

@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
 use crate::python::installed;
-use crate::support::Venue;
+use crate::support::{OUTLAST_STALLS, Venue};
 
 /// Runs a file of tests, and kills each gateway that it asks for. Returns how many those were.
 async fn pytest(file: &str) -> usize {
@@ -20,6 +20,7 @@ async fn pytest(file: &str) -> usize {
         .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/mcp"))
         .env("TIDEWATER_DIR", venue.path())
         .env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"))
+        .envs([OUTLAST_STALLS])
         .kill_on_drop(true);
     let mut tests = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let (mut lines, mut kills) = (BufReader::new(tests.stdout.take().unwrap()).lines(), 0);

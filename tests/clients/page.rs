@@ -5,7 +5,6 @@ mod browser;
 use std::process::Command;
 use std::time::Duration;
 
-use nix::sys::signal::Signal;
 use tidewater_cluster::{Disk, Harm, Target};
 use tidewater_types::action::Operation;
 use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard, Side, TimeInForce};
@@ -17,13 +16,13 @@ use crate::support::{ALICE, MARK, Venue, order};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
-    let venue = Venue::start_for_faults().await;
+    let venue = Venue::start().await;
     let ok = |line: &str| run(venue.path(), line, 0);
     // No oracle prices this one.
     venue.operate(Operation::ListMarket(Venue::market("ETH-PERP"))).await;
-    ok("operator reopen");
     let placed = ok("place buy 0.3 BTC-PERP 49990");
     ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");
+    venue.restart_for_faults();
 
     let serve = || {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
@@ -60,7 +59,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     flood.abort();
 
     // The choice takes effect while the server is frozen, so the old book can't be replaced by the right one.
-    server.signal(Signal::SIGSTOP);
+    server.pause();
     browser.run("const it = document.querySelector('#symbol'); it.value = 'ETH-PERP'; it.dispatchEvent(new Event('change'))");
     browser.await_text("#verdict.bad", "Unknown whether orders can run");
     browser.await_text("section[data-age*='s old'] #replicas", "leader");
@@ -121,7 +120,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_page_lists_old_trades_and_follows_its_cluster_file() {
-    let venue = Venue::start_for_faults().await;
+    let venue = Venue::start().await;
     let ok = |line: &str| run(venue.path(), line, 0);
     ok("place buy 0.3 BTC-PERP 49990");
     ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");

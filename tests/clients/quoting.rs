@@ -1,5 +1,7 @@
 //! What a market maker and its owner use, from the command line.
 
+use tidewater_types::{MarketId, Price};
+
 use crate::assert_says;
 use crate::cli::{key_of, run};
 use crate::support::Venue;
@@ -12,6 +14,7 @@ async fn quotes_amendments_protection_and_limits() {
         |size: &str| ok(&format!("place sell {size} M 99 --tif immediate-or-cancel --as bob --account 1"));
     ok("operator list-market M 100 --tick 0.01 --lot 1");
     ok("operator price M 100");
+    venue.keep_priced(MarketId(1), Some(Price(10_000)));
 
     let placed = ok("place buy 10 M 99");
     take("6");

@@ -20,6 +20,7 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     ok("operator list-market M 100 --tick 0.01 --lot 1");
     assert_says(rejected("place sell 10 M 100 --as bob --account 1"), "stale");
     ok("operator price M 100");
+    venue.keep_priced(MarketId(1), Some(Price(10_000)));
     ok("place sell 10 M 100 --as bob --account 1");
 
     ok("operator stop-trading");
@@ -39,6 +40,7 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     ok("withdraw 7");
 
     let (oracle, market) = (venue.login("oracle", 0).await, MarketId(1));
+    venue.keep_priced(market, None);
     let prices = Action::Prices(vec![(MarketId(0), Price(0)), (market, Price(1))]);
     let named = Effect::PartlyPriced { refused: 1, market: MarketId(0), reason: Rejection::OutOfRange };
     assert_eq!(oracle.execute(prices).await.unwrap().effect, named);

@@ -66,8 +66,9 @@ async fn a_resumed_stream_repeats_what_a_live_one_said() {
 async fn one_gateway_serves_2500_websockets_at_once() {
     tidewater_cluster::raise_open_file_limit().unwrap();
     let venue = Venue::start().await;
+    // A gateway that is behind greets the newest caller first, so none may keep being overtaken.
     let logins = stream::iter(0..2_500).map(|_| WebSocket::login(&venue, "alice"));
-    let mut sockets: Vec<WebSocket> = logins.buffer_unordered(32).collect().await;
+    let mut sockets: Vec<WebSocket> = logins.buffered(32).collect().await;
     let calls = stream::iter(&mut sockets).map(|socket| {
         let action = json!({ "type": "cancel", "order": fresh_key().to_string() });
         socket.call(json!({ "type": "submit", "id": 1, "sender": socket.sender, "key": fresh_key().to_string(), "action": action }))

@@ -69,7 +69,7 @@ def test_a_second_call_with_the_same_cloid_runs_once(link: Link, other: Link) ->
 
 
 def test_a_signature_means_only_what_was_signed(link: Link, other: Link) -> None:
-    request = link.signed(bid(49_000), expires=now_ms() + 5_000)
+    request = link.signed(bid(49_000), expires=now_ms() + 14_000)
     for changed in [{"action": bid(49_001)}, {"nonce": request["nonce"] + 1}, {"expiresAfter": None}]:
         assert "the signer is neither" in link.post({**request, **changed}).json()["response"]
     assert "the signer is neither" in other.post(request).json()["response"]

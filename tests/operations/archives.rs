@@ -44,9 +44,16 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
         let oldest = metrics.lines().find(|line| line.starts_with("tidewater_archive_oldest_block"));
         !oldest.unwrap().ends_with(" 1.0")
     };
-    eventually("every replica discard its first block", || {
-        venue.cluster.processes().filter(|&node| is_primary(node)).all(|node| has_discarded(&venue, node))
-    });
+    let have_all_discarded =
+        || venue.cluster.processes().filter(|&node| is_primary(node)).all(|node| has_discarded(&venue, node));
+    // A megabyte is a number of blocks, however slowly they come.
+    let height = || venue.account().1.0;
+    let first = height();
+    let mut steps = (first..=first + 1_200).step_by(20);
+    while !have_all_discarded() {
+        let next = steps.next().expect("a replica still has its first block");
+        eventually("more blocks", || height() >= next);
+    }
 
     let (old, new) =
         (format!("'{}', archive = true }}", host(100)), format!("'{}', archive = true", host(101)));

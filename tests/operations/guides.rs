@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use crate::calm::keep_clear_of_the_hour;
+use crate::calm::{OUTLAST_STALLS, keep_clear_of_the_hour_for};
 use crate::support::{eventually, room_for_a_venue};
 use crate::up::up;
 
@@ -38,7 +38,7 @@ fn the_commands_of_the_guide_to_trading_do_what_it_says() {
 
 fn follow(guide: &str) {
     let (_turn, folder) = (room_for_a_venue(), tempfile::tempdir().unwrap());
-    keep_clear_of_the_hour();
+    keep_clear_of_the_hour_for(4);
     let data = folder.path().join("tidewater-data");
     std::fs::create_dir(&data).unwrap();
     let _venue = up(&data, "--topology local --still");
@@ -68,6 +68,6 @@ fn run(folder: &Path, words: &[&str], variables: &[(&str, &str)]) -> (Option<i32
     assert_eq!(words[0], "tidewater");
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
     command.args(&words[1..]).current_dir(folder).env_remove("TIDEWATER_DIR").envs(variables.iter().copied());
-    let output = command.output().unwrap();
+    let output = command.envs([OUTLAST_STALLS]).output().unwrap();
     (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }

@@ -12,7 +12,8 @@ use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId, Shard};
 use crate::clock::{DAY_S, ahead};
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed, verifies_up_to,
+    Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed,
+    succeed_patiently, verifies_up_to,
 };
 
 const MANUAL: &str = include_str!("../../docs/recovery.md");
@@ -30,13 +31,13 @@ impl Deployment {
             "operator onboard ann",
             "operator open-account ann --deposit 100 --reference first",
         ] {
-            succeed(venue.dir.path(), words);
+            succeed_patiently(venue.dir.path(), words);
         }
         venue
     }
 
     pub fn deposit(&self, amount: u32) {
-        succeed(
+        succeed_patiently(
             self.dir.path(),
             &format!("operator deposit 0 {amount} --reference {}", tidewater_types::client::fresh_key()),
         );
@@ -45,7 +46,8 @@ impl Deployment {
     /// Ann's balance, and the height that it is of.
     pub fn account(&self) -> (String, Height) {
         let answer: Value =
-            serde_json::from_str(&succeed(self.dir.path(), "account --as ann --account 0 --json")).unwrap();
+            serde_json::from_str(&succeed_patiently(self.dir.path(), "account --as ann --account 0 --json"))
+                .unwrap();
         let view = answer.get("account").unwrap_or(&answer);
         (view["balance"].as_str().unwrap().to_owned(), Height(view["height"].as_u64().unwrap()))
     }

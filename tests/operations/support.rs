@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+use crate::calm::{OUTLAST_STALLS, patience_in};
 pub use crate::room::room_for_a_venue;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
@@ -13,13 +14,23 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 pub fn command(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.env("TIDEWATER_DIR", dir).env("TIDEWATER_FRUGAL", "1").current_dir(dir).args(words.split(' '));
+    command.envs(patience_in(dir));
     command
 }
 
 /// Runs a command that must succeed, and returns what it printed.
 pub fn succeed(dir: &Path, words: &str) -> String {
-    let Output { status, stdout, stderr } = command(dir, words).output().unwrap();
-    assert!(status.success(), "{words}: {}", String::from_utf8_lossy(&[stdout, stderr].concat()));
+    printed_by(&mut command(dir, words))
+}
+
+/// The same for a step that only sets a test up or reads its result, which outlasts a stall even on a venue with the real limits.
+pub fn succeed_patiently(dir: &Path, words: &str) -> String {
+    printed_by(command(dir, words).envs([OUTLAST_STALLS]))
+}
+
+fn printed_by(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{command:?}: {}", String::from_utf8_lossy(&[stdout, stderr].concat()));
     String::from_utf8(stdout).unwrap()
 }
 

@@ -3,6 +3,8 @@
 //! This holds back the threads of `cargo test`. Nextest gives each test a process of its own, and takes the same number
 //! from `.config/nextest.toml`.
 
+mod evidence;
+
 use std::sync::{Condvar, Mutex};
 use std::thread::available_parallelism;
 
@@ -16,6 +18,7 @@ static ENDED: Condvar = Condvar::new();
 pub struct Room(());
 
 pub fn room_for_a_venue() -> Room {
+    evidence::keep_files_on_panic();
     let most = (available_parallelism().unwrap().get() / CORES_PER_VENUE).max(1);
     *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
     Room(())

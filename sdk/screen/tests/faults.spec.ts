@@ -118,6 +118,8 @@ test("frozen gateways, and then a venue that makes no blocks, never look live", 
     await trading.fill("Limit", "Buy", { Price: "99", Size: "1" });
     await venue.signal(nodes, "SIGSTOP");
     try {
+      // An answer that was on its way may keep the page live, or make it so again, for 3 s.
+      await trading.page.waitForTimeout(3000);
       await expectNothingLive(trading);
       await trading.screenshot("stale");
       await trading.field("Size").press("Enter");

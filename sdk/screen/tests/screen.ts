@@ -16,6 +16,11 @@ export class Screen {
     return this.region("Order");
   }
 
+  /** It is disabled while the page is not live. */
+  get submitButton(): Locator {
+    return this.button(/^(Buy|Sell) /, this.ticket);
+  }
+
   get dialog(): Locator {
     return this.page.getByRole("dialog");
   }
@@ -76,9 +81,19 @@ export class Screen {
     for (const [name, value] of Object.entries(fields)) await this.field(name).fill(value);
   }
 
-  /** Playwright waits while the button says that the page is not live. */
-  async submit(): Promise<void> {
-    await this.button(/^(Buy|Sell) /, this.ticket).click();
+  /**
+   * Makes `press` reach a live page. If the machine stalls just before it, the page rightly says that it is not live and
+   * sends nothing, so a trader presses once it is.
+   */
+  async pressWhileLive(press: () => Promise<void>): Promise<void> {
+    do {
+      await expect(this.submitButton).toBeEnabled();
+      await press();
+    } while ((await this.ticket.innerText()).includes("The page is not live, so it places no order."));
+  }
+
+  submit(): Promise<void> {
+    return this.pressWhileLive(() => this.submitButton.click());
   }
 
   async place(...order: Parameters<Screen["fill"]>): Promise<void> {
@@ -101,6 +116,7 @@ export class Screen {
 }
 
 interface Fixtures {
+  keepsEvidence: undefined;
   ui: Screen;
   /** With 1,000 in its account. */
   trader: Trader;
@@ -115,9 +131,18 @@ export const test = base.extend<Fixtures, { flags: string[]; venue: Venue }>({
     async ({ flags }, use) => {
       const venue = await Venue.start(flags);
       await use(venue);
-      await venue.remove();
+      await (venue.isKept ? venue.down() : venue.remove());
     },
     { scope: "worker", timeout: 300_000 },
+  ],
+  keepsEvidence: [
+    async ({ venue }, use, info) => {
+      await use(undefined);
+      if (info.status === info.expectedStatus) return;
+      venue.isKept = true;
+      await info.attach("The venue's folder, and what `up` printed", { body: `${venue.dir}\n${venue.said}` });
+    },
+    { auto: true },
   ],
   ui: async ({ page }, use) => {
     const faults: string[] = [];

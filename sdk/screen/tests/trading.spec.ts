@@ -205,18 +205,20 @@ test("a wrong field, a rejection and a throttle are named", async ({ trading, ve
 
 test("Enter places one order, however it is pressed, and keys rise", async ({ trading, trader, page }) => {
   await trading.fill("Limit", "Buy", { Price: "99", Size: "1" });
-  await trading.awaitLive();
-  for (let repeats = 0; repeats < 7; repeats++) await page.keyboard.down("Enter");
-  await page.keyboard.up("Enter");
+  await trading.pressWhileLive(async () => {
+    for (let repeats = 0; repeats < 7; repeats++) await page.keyboard.down("Enter");
+    await page.keyboard.up("Enter");
+  });
   await page.keyboard.press("Enter");
   await expect(trading.ticket).toContainText("Enter a size.");
 
   await trading.field("Size").fill("2");
-  await trading.awaitLive();
-  await trading.ticket.locator("form").evaluate((form: HTMLFormElement) => {
-    form.requestSubmit();
-    form.requestSubmit();
-  });
+  await trading.pressWhileLive(() =>
+    trading.ticket.locator("form").evaluate((form: HTMLFormElement) => {
+      form.requestSubmit();
+      form.requestSubmit();
+    }),
+  );
   // Nor does Enter in another form place what the ticket holds.
   await trading.field("Size").fill("3");
   await trading.button(/Account \d+$/).click();
@@ -239,8 +241,7 @@ test("the keyboard alone opens and closes a position", async ({ trading, page, m
   };
   await tabTo(page.getByRole("radio", { name: "Limit" }));
   for (const key of ["ArrowLeft", "Tab", "ArrowRight", "Tab", "2"]) await page.keyboard.press(key);
-  await trading.awaitLive();
-  await page.keyboard.press("Enter");
+  await trading.pressWhileLive(() => page.keyboard.press("Enter"));
   await expect(trading.outcome).toContainText(`Sell 2 ${market} at marketFilled 2`);
   await tabTo(trading.button(`Close ${market}`));
   await page.keyboard.press("Enter");

@@ -24,6 +24,8 @@ export interface Trader {
 export class Venue {
   /** All that `up` has printed. */
   said = "";
+  /** A test has failed on it, so its folder stays. */
+  isKept = false;
   #up: ChildProcess | undefined;
   #client: Client | undefined;
   #traders = 0;
@@ -100,7 +102,9 @@ export class Venue {
     expect(struck.length, `nodes that match ${names.source}`).toBeGreaterThan(0);
     // On a busy machine a process runs on until its main thread has taken the signal, which then stops the others.
     for (const pid of signal === "SIGSTOP" ? struck : []) {
-      await expect.poll(() => read(`/proc/${pid}/status`)).toContain("State:\tT");
+      for (const thread of await readdir(`/proc/${pid}/task`)) {
+        await expect.poll(() => read(`/proc/${pid}/task/${thread}/status`)).toMatch(/^$|State:\tT/);
+      }
     }
   }
 

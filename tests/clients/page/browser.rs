@@ -3,11 +3,13 @@
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use base64::prelude::*;
 use nix::sys::signal::{Signal, killpg};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -28,14 +30,21 @@ impl Server {
         Self { child, said }
     }
 
-    pub fn signal(&self, signal: Signal) {
-        killpg(Pid::from_raw(self.child.id().cast_signed()), signal).unwrap();
+    /// Returns once every thread has stopped.
+    pub fn pause(&self) {
+        killpg(self.pid(), Signal::SIGSTOP).unwrap();
+        waitid(Id::Pid(self.pid()), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)
+            .unwrap();
+    }
+
+    fn pid(&self) -> Pid {
+        Pid::from_raw(self.child.id().cast_signed())
     }
 }
 
 impl Drop for Server {
     fn drop(&mut self) {
-        self.signal(Signal::SIGKILL);
+        killpg(self.pid(), Signal::SIGKILL).unwrap();
         self.child.wait().unwrap();
     }
 }
@@ -43,7 +52,7 @@ impl Drop for Server {
 pub struct Browser {
     session: String,
     _driver: Server,
-    _files: TempDir,
+    files: TempDir,
 }
 
 fn call(url: &str, body: Option<Value>) -> Value {
@@ -75,7 +84,7 @@ impl Browser {
         ];
         let wanted = json!({ "capabilities": { "alwaysMatch": { "acceptInsecureCerts": true, "goog:chromeOptions": { "args": arguments } } } });
         let session = format!("{sessions}/{}", call(&sessions, Some(wanted))["sessionId"].as_str().unwrap());
-        Self { session, _driver: driver, _files: files }
+        Self { session, _driver: driver, files }
     }
 
     pub fn open(&self, url: &str) {
@@ -102,18 +111,21 @@ impl Browser {
             if text.contains(wanted) {
                 return text;
             }
-            assert!(start.elapsed().as_secs() < 120, "{selector} lacks {wanted:?}:\n{}", self.text("body"));
+            if start.elapsed().as_secs() >= 120 {
+                self.save_picture(&self.files.path().join("failure.png"));
+                panic!("{selector} lacks {wanted:?}:\n{}", self.text("body"));
+            }
             std::thread::sleep(Duration::from_millis(100));
         }
     }
 
     pub fn screenshot(&self, name: &str) {
         let Ok(folder) = std::env::var("TIDEWATER_SCREENSHOTS") else { return };
+        self.save_picture(&Path::new(&folder).join(format!("{name}.png")));
+    }
+
+    fn save_picture(&self, path: &Path) {
         let picture = call(&format!("{}/screenshot", self.session), None);
-        std::fs::write(
-            format!("{folder}/{name}.png"),
-            BASE64_STANDARD.decode(picture.as_str().unwrap()).unwrap(),
-        )
-        .unwrap();
+        std::fs::write(path, BASE64_STANDARD.decode(picture.as_str().unwrap()).unwrap()).unwrap();
     }
 }

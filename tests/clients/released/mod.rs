@@ -11,7 +11,7 @@ use serde_json::Value;
 use tidewater_types::client::fresh_key;
 
 use crate::eventually;
-use crate::support::{Http, Venue};
+use crate::support::{Http, OUTLAST_STALLS, Venue, keep_clear_of_the_hour_for};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_binary_client() {
@@ -27,10 +27,14 @@ fn exchanges(transcript: &str) -> impl Iterator<Item = (&str, &str)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn command_lines() {
+    keep_clear_of_the_hour_for(4);
     let (venue, mut key) = (Venue::start().await, String::new());
     for (line, released) in exchanges(include_str!("cli.txt")) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-        command.args(line.replace("KEY", &key).split(' ')).env("TIDEWATER_DIR", venue.path());
+        command
+            .args(line.replace("KEY", &key).split(' '))
+            .env("TIDEWATER_DIR", venue.path())
+            .envs([OUTLAST_STALLS]);
         let mut said = String::new();
         // A starved host can cause an election, which `status` rightly reports.
         eventually("a leader", async || {

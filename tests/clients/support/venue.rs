@@ -1,19 +1,21 @@
 //! Seven replicas on loopback, with the first market and the traders of `tidewater up`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tidewater_client::{Client, Options, Sender, SigningKey};
-use tidewater_cluster::LocalCluster;
+use tidewater_cluster::{Disk, LocalCluster, Target};
 use tidewater_config::keys;
 use tidewater_types::action::Operation;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::calm::{OUTLAST_STALLS, keep_clear_of_the_hour};
+use super::calm::{OUTLAST_STALLS, keep_clear_of_the_hour, set_calm};
 use super::room::{Room, room_for_a_venue};
 
 pub const ALICE: AccountId = AccountId(0);
@@ -21,8 +23,12 @@ pub const BOB: AccountId = AccountId(1);
 /// BTC-PERP's price. Its tick is 1 and its lot is 0.001.
 pub const MARK: u32 = 50_000;
 
+const PATIENCE: Duration = Duration::from_secs(120);
+
 pub struct Venue {
     pub operator: Sender,
+    /// What the oracle repeats.
+    prices: watch::Sender<BTreeMap<MarketId, Price>>,
     _oracle: JoinSet<()>,
     pub cluster: LocalCluster,
     folder: TempDir,
@@ -48,15 +54,17 @@ impl Venue {
         let (turn, folder) = (room_for_a_venue(), tempfile::tempdir().unwrap());
         let executable = options.executable.or(Some(env!("CARGO_BIN_EXE_tidewater").into()));
         let options = tidewater_cluster::Options { executable, ..options };
+        set_calm(folder.path(), options.variables.contains(&OUTLAST_STALLS));
         keep_clear_of_the_hour();
         let cluster = LocalCluster::start(folder.path(), &options).unwrap();
-        cluster.wait_ready(Duration::from_secs(120)).unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
         let (operator, oracle) = (login(&cluster, "operator", 6).await, login(&cluster, "oracle", 6).await);
-        let mut venue = Self { operator, _oracle: JoinSet::new(), cluster, folder, _turn: turn };
+        let (prices, repeated) = watch::channel(BTreeMap::from([(MarketId(0), Price(MARK))]));
+        let next_prices = move || Action::Prices(repeated.borrow().clone().into_iter().collect());
+        let mut venue = Self { operator, prices, _oracle: JoinSet::new(), cluster, folder, _turn: turn };
 
         venue.operate(Operation::ListMarket(Self::market("BTC-PERP"))).await;
-        let prices = Action::Prices(vec![(MarketId(0), Price(MARK))]);
-        oracle.execute(prices.clone()).await.unwrap();
+        oracle.execute(next_prices()).await.unwrap();
         for name in ["alice", "bob", "agent"] {
             let key = keys::read_or_generate(&venue.cluster.file().folder.sender_key(name)).unwrap();
             let onboard = Operation::Onboard { public_key: keys::public(&key), weight: 1 };
@@ -69,11 +77,29 @@ impl Venue {
         join_all((0..7).map(|gateway| venue.login("agent", gateway))).await;
         venue._oracle.spawn(async move {
             loop {
-                oracle.submit(prices.clone()).await;
+                // The key is made first, so a price that is no longer repeated overtakes no later one.
+                oracle.resubmit(oracle.client().fresh_key(), next_prices()).await;
                 tokio::time::sleep(Duration::from_secs(2)).await;
             }
         });
         venue
+    }
+
+    /// Has the oracle repeat `price` for the test's own market, which would go stale in 30 s, or stop that.
+    pub fn keep_priced(&self, market: MarketId, price: Option<Price>) {
+        self.prices.send_modify(|prices| {
+            prices.remove(&market);
+            prices.extend(price.map(|price| (market, price)));
+        });
+    }
+
+    /// Restarts every node as [`Self::start_for_faults`] has them, for a test whose set-up takes liquidity.
+    pub fn restart_for_faults(&self) {
+        self.cluster.stop(Target::All, PATIENCE).unwrap();
+        self.cluster.unset_variable(OUTLAST_STALLS.0);
+        set_calm(self.path(), false);
+        self.cluster.restart(Target::All, Disk::Kept).unwrap();
+        self.cluster.wait_ready(PATIENCE).unwrap();
     }
 
     pub fn market(symbol: &str) -> MarketSpec {

@@ -305,6 +305,7 @@ impl Read for Download<'_> {
 mod tests {
     use std::io::Write;
     use std::net::TcpListener;
+    use std::sync::Once;
     use std::thread;
 
     use super::*;
@@ -314,10 +315,13 @@ mod tests {
         const SHORT: Duration = Duration::from_millis(50);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        // The first try gets no answer, so it times out however late its timer fires.
+        static FIRST_HAS_ENDED: Once = Once::new();
         thread::spawn(move || {
             for mut stream in listener.incoming().map(Result::unwrap) {
                 thread::spawn(move || {
                     _ = stream.read(&mut [0; 4_096]);
+                    FIRST_HAS_ENDED.wait();
                     thread::sleep(3 * SHORT);
                     _ = stream.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n");
                     _ = io::copy(&mut stream, &mut io::sink());
@@ -331,6 +335,7 @@ mod tests {
         };
         let put = || bucket.put(Epoch(0), "piece", &mut &b"1"[..]);
         assert_eq!(put().unwrap_err().kind(), ErrorKind::TimedOut);
+        FIRST_HAS_ENDED.call_once(|| {});
         assert!((0..20).any(|_| put().is_ok()));
     }
 }

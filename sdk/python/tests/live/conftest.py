@@ -14,7 +14,7 @@ from tidewater import Client, Options, Sender, SigningKey
 @pytest.fixture(autouse=True)
 def clear_of_the_hour() -> None:
     """Funding changes balances as each hour ends, and candles begin anew."""
-    if (left_s := -time.time() % 3600) < 15:
+    if (left_s := -time.time() % 3600) < 60:
         time.sleep(left_s + 1)
 
 

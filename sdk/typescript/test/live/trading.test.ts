@@ -127,7 +127,7 @@ test("an agent's orders go when its client does, unless it has asked to keep the
     await run(owner, { type: "grant", account, agent: sender }, "done");
     await owner.account(account);
     const agent = await own.login(key);
-    await agent.cancelOnDisconnect(3000);
+    await agent.cancelOnDisconnect(14_000);
     const order = await agent.submit({ type: "place", order: bid(account, market) });
     expect(await order.outcome()).toMatchObject({ effect: { resting: "0.3" } });
     keys.push(order.key);
