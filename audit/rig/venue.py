@@ -24,7 +24,7 @@ class StuckError(Exception):
 
 
 async def pause(processes: list[subprocess.Popen[bytes]]) -> None:
-    """Returns once every thread has stopped. On a busy machine, they run on for a while after the signal."""
+    """Returns once every thread has stopped. On a busy machine, that is well after the signal."""
     for process in processes:
         process.send_signal(signal.SIGSTOP)
     states = os.WSTOPPED | os.WEXITED | os.WNOWAIT | os.WNOHANG
