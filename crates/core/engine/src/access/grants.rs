@@ -276,6 +276,16 @@ impl Grants {
         self.list_again(id);
     }
 
+    /// An agent that can never trade again must not have the venue close what others go on to hold.
+    pub fn end_loss_limits(&mut self, agent: SenderId) {
+        for id in
+            Vec::from_iter(self.held_by(agent, None).filter(|it| self.losses.get(it.0, agent).is_some()))
+        {
+            self.losses.take(id);
+            self.list_again(id);
+        }
+    }
+
     fn list_again(&mut self, (account, agent): (AccountId, SenderId)) {
         let grant = self.take(account, agent).expect("it is in force");
         self.put(grant);

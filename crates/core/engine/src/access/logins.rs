@@ -174,6 +174,7 @@ impl Access {
             return Err(Rejection::NotAuthorised);
         }
         self.end_key(agent, public_key);
+        self.grants.end_loss_limits(agent);
         Ok(())
     }
 

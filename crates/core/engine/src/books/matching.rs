@@ -66,6 +66,7 @@ pub struct Plan {
     /// The last order that it met is one with which it may not trade.
     pub is_barred: bool,
     allowances: Allowances,
+    rooms: super::total_value::Rooms,
     /// It ends where the taker's loss limit does.
     pub is_over_budget: bool,
 }
@@ -76,7 +77,7 @@ impl Trading<'_> {
     /// `winners`, and then ends before a fill that would change a position on it.
     pub fn plan(&mut self, taker: &Taker, most: usize, paid_for: usize, winners: Option<Side>) -> Reach {
         let mut plan = mem::take(&mut self.books.plan);
-        let Plan { steps, makers, is_barred, allowances, is_over_budget } = &mut plan;
+        let Plan { steps, makers, is_barred, allowances, rooms, is_over_budget } = &mut plan;
         (*is_barred, *is_over_budget) = (false, false);
         let losses = self.access.grants().losses();
         if losses.any() {
@@ -84,6 +85,7 @@ impl Trading<'_> {
         }
         steps.clear();
         makers.clear();
+        rooms.clear();
         self.accounts.prefetch_account(taker.account);
         let (mut reach, mut ended) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
@@ -152,6 +154,10 @@ impl Trading<'_> {
                     let [for_taker, for_maker] = traders.map_or([u64::MAX; 2], |traders| {
                         traders.map(|it| allowances.most_lots((losses, self.accounts, self.markets), at, it))
                     });
+                    let for_maker = match self.access.grants().totals().has_limit(order.account) {
+                        true => for_maker.min(self.most_lots_within_total(order, maker.lots, rooms)),
+                        false => for_maker,
+                    };
                     let filled = match wanted.min(for_taker).min(for_maker) {
                         0 => Err(Removal::BREACH),
                         allowed => maker.fill(
@@ -248,6 +254,7 @@ impl Trading<'_> {
         self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
         self.access.losses_mut().note_trade(fill.maker.account);
         self.access.losses_mut().note_trade(fill.taker.account);
+        self.follow_closings([fill.maker.account, fill.taker.account], fill.market);
         if self.books.stops.any() {
             self.books.stops.note_fill(fill.maker, fill.market, fill.taker_side.opposite(), fill.size);
             self.books.stops.note_fill(fill.taker, fill.market, fill.taker_side, fill.size);

@@ -43,6 +43,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
 
 pub use self::authority::Authority;
+pub use self::closing::Slippage;
 use self::idle::EvictionCursors;
 use self::labels::Labels;
 use self::levels::{Level, Levels};

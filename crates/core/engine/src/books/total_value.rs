@@ -1,16 +1,20 @@
 //! A grant's limit on the value of its account's positions and open orders, over all of the grant's markets.
 //!
 //! A position counts as the largest that it could become if the orders of one side all filled. So no fill of an order that was
-//! let in, and no cancel, raises the total.
+//! let in, and no cancel, raises the total. But the limit may be newer than an order, or somebody else may close the position
+//! that it was set against. So a resting order is also held to the limit as it fills.
 
 use std::collections::BTreeMap;
 
 use tidewater_types::{AccountId, MarketId, Money, Order, Rejection, SenderId};
 
-use super::{Books, Trading};
+use super::{Books, Resting, Trading};
 use crate::access::GrantTerms;
-use crate::accounts::{Accounts, Position};
+use crate::accounts::{Accounts, Position, closable};
 use crate::markets::Markets;
+
+/// The largest position that each agent may have in the market of one match, given its others.
+pub(super) type Rooms = BTreeMap<(AccountId, SenderId), i64>;
 
 /// While its market stays within its bounds.
 #[inline(always)]
@@ -38,6 +42,23 @@ impl Trading<'_> {
             self.access.totals_mut().set(self.markets, account, most);
         }
         self.access.grants().totals().is_within(self.markets, account, 0, limit)
+    }
+
+    /// How much of a resting order may fill, while its account `holds` so many lots. It may always close them.
+    #[inline(never)]
+    pub(super) fn most_lots_within_total(&self, order: &Resting, holds: i64, rooms: &mut Rooms) -> u64 {
+        let (&Resting { account, sender, market, side, .. }, grants) = (order, self.access.grants());
+        let Some(terms) = grants.terms(account, sender) else { return u64::MAX };
+        let Some(limit) = terms.max_total_value() else { return u64::MAX };
+        if self.books.shortcuts.are_on() && grants.totals().is_within(self.markets, account, 0, limit) {
+            return u64::MAX;
+        }
+        let room = *rooms.entry((account, sender)).or_insert_with(|| {
+            let others = self.accounts.all_positions(account).filter(|it| it.market != market);
+            let held = total(self.markets, terms, others.map(|&it| Position { open_lots: [0; 2], ..it }));
+            ((limit.0 - held.0).max(0) / self.markets[market].worth()).try_into().unwrap_or(i64::MAX)
+        });
+        closable(holds, side).max(room.saturating_sub(side.sign() * holds).max(0) as u64)
     }
 
     /// The account must be [netted](Self::net). An order that can't make its position larger passes, however far prices have

@@ -2,7 +2,7 @@
 
 use tidewater_types::block::Removal;
 use tidewater_types::fixes::Fix;
-use tidewater_types::grants::Delegation;
+use tidewater_types::grants::{Delegation, OnBreach};
 use tidewater_types::orders::Supervisor;
 use tidewater_types::{AccountId, Effect, Key, PublicKey, Rejection, SenderId};
 
@@ -103,6 +103,12 @@ impl Engine {
         self.change_role((account, agent), |access| {
             access.grant(sender, (account, agent), key, terms, loss)
         })?;
+        // A breach outlasts a new grant, whose terms its closings then follow.
+        if let Some(limit) = budget.loss.filter(|_| self.access.grants().losses().is_breached(account, agent))
+        {
+            let slippage_bps = (limit.on_breach == OnBreach::Close).then_some(limit.max_slippage_bps);
+            self.block.meter.steps += self.books.revise_closings(account, agent, slippage_bps);
+        }
         if has_expired {
             self.trading().sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
         }

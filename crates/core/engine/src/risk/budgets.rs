@@ -18,6 +18,7 @@ use tidewater_types::{AccountId, SenderId};
 
 use super::RiskPass;
 use crate::accounts::Worth;
+use crate::books::Slippage;
 use crate::limits::{CLOSING_STEPS_PER_SEAL, LOSS_CHECK_STEPS, READS_PER_STEP, STEPS_PER_BREACH};
 use crate::markets::BILLION;
 use crate::pipeline::{Prefetch, pipeline};
@@ -141,7 +142,11 @@ impl RiskPass<'_> {
         if limit.on_breach == OnBreach::Close {
             let terms = self.access.grants().terms(account, agent).expect("it is in force");
             let positions = self.accounts.lots_in(account, |market| terms.covers(market));
-            self.books.begin_closing((account, Some(agent)), &positions, limit.max_slippage_bps);
+            self.trading().begin_closing(
+                (account, Some(agent)),
+                &positions,
+                Slippage::AtLeast(limit.max_slippage_bps),
+            );
         }
         self.trading().sweep_all(Scope::of_agent(account, agent), Removal::BREACH);
         self.block.meter.waive();

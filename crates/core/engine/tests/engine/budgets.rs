@@ -1,5 +1,7 @@
 //! Grants' budgets: what they stop, and how far a loss can pass its limit. `docs/budgets.md` states each bound.
 
+mod closings;
+
 use tidewater_engine::limits::{LOSS_CHECK_STEPS, STOP_PAUSE_MS};
 use tidewater_types::TimeInForce::{FillOrKill, ImmediateOrCancel, Market};
 use tidewater_types::action::Operation;

@@ -13,7 +13,7 @@ use super::markets::{check_price, check_terms};
 use super::{Account, Exchange, Market, Open, ensure};
 
 /// Every holder's earliest timer, then every holder's second, and so on.
-fn in_turns<T: Copy + Ord>(all: Vec<(u64, T)>, holder: impl Fn(T) -> HolderId) -> Vec<(u64, T)> {
+pub fn in_turns<T: Copy + Ord>(all: Vec<(u64, T)>, holder: impl Fn(T) -> HolderId) -> Vec<(u64, T)> {
     let mut timers = all.clone();
     timers.sort_by_key(|timer| {
         let earlier = all.iter().filter(|other| holder(other.1) == holder(timer.1) && *other < timer);

@@ -12,12 +12,15 @@ use tidewater_types::later::Delimited;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
+use super::actions::in_turns;
 use super::trading::{Ending, Take, direction};
 use super::{Exchange, ensure};
 
 const HOUR_MS: u64 = 3_600_000;
 
 type Pair = (AccountId, SenderId);
+/// A position, and the agent that is the cause of its closing.
+type Cause = (AccountId, MarketId, Option<SenderId>);
 
 #[derive(Clone)]
 struct Day {
@@ -29,7 +32,6 @@ struct Day {
 
 #[derive(Clone, Copy)]
 struct Closing {
-    agent: Option<SenderId>,
     /// What is left, negative if short.
     size: i128,
     slippage_bps: u16,
@@ -45,7 +47,7 @@ pub struct Budgets {
     set_leverage: BTreeSet<Pair>,
     /// Deposits and transfers in, less all that went out.
     pub paid_in: BTreeMap<AccountId, i128>,
-    closings: BTreeMap<(AccountId, MarketId), Closing>,
+    closings: BTreeMap<Cause, Closing>,
 }
 
 impl Exchange {
@@ -85,6 +87,13 @@ impl Exchange {
             Some(day) => Day { limit, ..day.clone() },
             None => self.new_day(it.account, limit),
         });
+        if let Some(Day { limit, breach: Some(_), .. }) = day {
+            self.budgets.closings.retain(|cause, closing| {
+                let is_its = (cause.0, cause.2) == (it.account, Some(it.agent));
+                closing.slippage_bps = if is_its { limit.max_slippage_bps } else { closing.slippage_bps };
+                !is_its || limit.on_breach == OnBreach::Close
+            });
+        }
         self.budgets.days.remove(&pair);
         self.budgets.days.extend(day.map(|day| (pair, day)));
         let implied =
@@ -147,19 +156,41 @@ impl Exchange {
         })
     }
 
+    /// The most lots of a resting order that may fill within its sender's total value.
+    pub fn room_in_total(&self, pair @ (account, agent): Pair, (market, side): (MarketId, Side)) -> i128 {
+        let Some(Some(most)) = self.budgets.totals.get(&pair).filter(|_| self.is_agent(account, agent))
+        else {
+            return i128::MAX;
+        };
+        let size = |it| self.size(self.holder(account, it), it);
+        let others = self.markets_of(pair).into_iter().filter(|&it| it != market);
+        let left = most.0 - others.map(|it| size(it).abs() * self.market(it).lot()).sum::<i128>();
+        let ahead = direction(side) * size(market);
+        (left.max(0) / self.market(market).lot()).saturating_sub(ahead).max(0)
+    }
+
+    pub fn forget_closed_positions(&mut self) {
+        for (cause @ (account, market, _), closing) in self.budgets.closings.clone() {
+            if closing.size.signum() * self.size(self.holder(account, market), market) <= 0 {
+                self.budgets.closings.insert(cause, Closing { size: 0, ..closing });
+            }
+        }
+    }
+
     fn begin_closing(
         &mut self,
         account: AccountId,
         agent: Option<SenderId>,
         markets: &[MarketId],
-        slippage_bps: u16,
+        (slippage_bps, may_narrow): (u16, bool),
     ) {
         for &market in markets {
             let size = self.size(self.holder(account, market), market);
             if size != 0 {
-                self.budgets
-                    .closings
-                    .insert((account, market), Closing { agent, size, slippage_bps, due: 0, misses: 0 });
+                let cause = (account, market, agent);
+                let earlier = self.budgets.closings.get(&cause).filter(|it| it.size != 0 && !may_narrow);
+                let slippage_bps = slippage_bps.max(earlier.map_or(0, |it| it.slippage_bps));
+                self.budgets.closings.insert(cause, Closing { size, slippage_bps, due: 0, misses: 0 });
             }
         }
     }
@@ -184,7 +215,7 @@ impl Exchange {
                     account,
                     Some(agent),
                     &self.markets_of((account, agent)),
-                    limit.max_slippage_bps,
+                    (limit.max_slippage_bps, false),
                 );
             }
             self.sweep(Removal::BREACH, |it| (it.order.account, it.name.sender) == (account, agent));
@@ -193,14 +224,15 @@ impl Exchange {
 
     pub fn enforce_budgets(&mut self) {
         self.check_losses();
-        let mut due =
-            Vec::from_iter(self.budgets.closings.clone().into_iter().filter(|it| it.1.due <= self.now));
-        due.sort_by_key(|it| it.1.due);
-        due.into_iter().for_each(|(position, closing)| self.try_closing(position, closing));
+        let due =
+            self.budgets.closings.iter().map(|(&cause, it)| (it.due, cause)).filter(|it| it.0 <= self.now);
+        let holder = |cause: Cause| self.senders[self.account(cause.0).owner.0 as usize].1;
+        in_turns(due.collect(), holder).into_iter().for_each(|(_, cause)| self.try_closing(cause));
         self.check_losses();
     }
 
-    fn try_closing(&mut self, position @ (account, market): (AccountId, MarketId), closing: Closing) {
+    fn try_closing(&mut self, position @ (account, market, agent): Cause) {
+        let closing = self.budgets.closings.remove(&position).unwrap();
         let side = if closing.size > 0 { Side::Sell } else { Side::Buy };
         let held = -direction(side) * self.size(self.holder(account, market), market);
         let size = held.clamp(0, closing.size.abs());
@@ -215,8 +247,9 @@ impl Exchange {
             size: Size(size.min(u32::MAX.into()) as u32),
         };
         let filled = if size > 0 && self.may_fire(&order) { self.close(order).unwrap_or(0) } else { 0 };
-        let agent = closing.agent;
-        self.budgets.closings.remove(&position);
+        for (_, it) in self.budgets.closings.iter_mut().filter(|it| (it.0.0, it.0.1) == (account, market)) {
+            it.size = it.size.signum() * (it.size.abs() - filled).max(0);
+        }
         if filled < size {
             let misses = if filled > 0 { 0 } else { closing.misses };
             let (size, due) =
@@ -270,8 +303,8 @@ impl Exchange {
         self.check_trades((account, agent))?;
         if let Some(day) = self.day((account, agent)).filter(|it| it.breach.is_some()) {
             self.budgets.days.insert((account, agent), self.new_day(account, day.limit));
-            self.budgets.closings.retain(|position, it| (position.0, it.agent) != (account, Some(agent)));
         }
+        self.budgets.closings.retain(|cause, _| (cause.0, cause.2) != (account, Some(agent)));
         Ok(())
     }
 
@@ -279,7 +312,12 @@ impl Exchange {
         self.check_closer(sender, it.account, it.max_slippage_bps)?;
         it.markets.iter().try_for_each(|&market| self.check_market(market))?;
         let markets = if it.markets.is_empty() { self.market_ids() } else { it.markets.clone() };
-        self.begin_closing(it.account, None, &markets, it.max_slippage_bps);
+        self.begin_closing(
+            it.account,
+            None,
+            &markets,
+            (it.max_slippage_bps, self.owner(it.account)? == sender),
+        );
         Ok(())
     }
 
@@ -290,7 +328,12 @@ impl Exchange {
     ) -> Result<Effect, Rejection> {
         self.check_closer(entry.sender, account, it.max_slippage_bps)?;
         self.check_trades((account, agent))?;
-        self.begin_closing(account, Some(agent), &self.markets_of((account, agent)), it.max_slippage_bps);
+        self.begin_closing(
+            account,
+            Some(agent),
+            &self.markets_of((account, agent)),
+            (it.max_slippage_bps, self.owner(account)? == entry.sender),
+        );
         self.act(&Entry { action: Action::Revoke { account, agent }, ..*entry }, &mut None)
     }
 
@@ -310,7 +353,7 @@ impl Exchange {
             loss: day.map(|it| Money(self.lost(account, it).max(0))),
             breach: day.and_then(|it| it.breach),
             closing: closings
-                .filter(|(at, it)| (at.0, it.agent) == (account, Some(agent)))
+                .filter(|(at, _)| (at.0, at.2) == (account, Some(agent)))
                 .map(|it| it.0.1)
                 .collect(),
         }

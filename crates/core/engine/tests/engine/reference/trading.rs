@@ -302,7 +302,8 @@ impl Exchange {
             };
             let for_taker =
                 take.name.map_or(i128::MAX, |it| allowance(take.account, it.sender, take.side, rates[1]));
-            let for_maker = allowance(order.account, name.sender, order.side, rates[0]);
+            let for_maker = allowance(order.account, name.sender, order.side, rates[0])
+                .min(self.room_in_total((order.account, name.sender), (take.market, order.side)));
             if for_taker == 0 {
                 return (filled, Some(Ending::OverBudget));
             }
@@ -422,5 +423,6 @@ impl Exchange {
         {
             self.follow_fill(&fill, (party, planned.fee), was, is_liquidated);
         }
+        self.forget_closed_positions();
     }
 }
