@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
-use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample, StageTime, Upgrade};
+use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample, StageTime};
 
 use super::table::{print, table};
 
@@ -40,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.json {
         print(serde_json::to_string_pretty(&overview)?)?;
     } else {
-        describe(&overview)?;
+        describe(&overview, &cluster)?;
         args.stages.then(|| show_stages(&overview.stages)).transpose()?;
     }
     Ok(if overview.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -62,7 +62,7 @@ fn ok_to_stop(cluster: &ClusterFile, names: &[NodeName], json: bool) -> anyhow::
     Ok(if clearance.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn describe(overview: &Overview) -> std::io::Result<()> {
+fn describe(overview: &Overview, cluster: &ClusterFile) -> std::io::Result<()> {
     print(format_args!("{}.", overview.orders.text))?;
     overview.caution.iter().try_for_each(|it| print(format_args!("{it}.")))?;
     overview.slow.iter().try_for_each(|it| print(&it.text))?;
@@ -86,7 +86,7 @@ fn describe(overview: &Overview) -> std::io::Result<()> {
         let which = if place == 0 { format!("{} nodes", nodes.len()) } else { names.join(", ") };
         print(format_args!("Version {version} (rules up to {rules}, protocol {protocol}) runs on {which}."))?;
     }
-    overview.upgrade.and_then(Upgrade::describe).into_iter().try_for_each(print)?;
+    overview.upgrade.and_then(|it| it.describe(cluster)).into_iter().try_for_each(print)?;
     for height in &overview.diverged {
         print(format_args!("STATE HASHES DIFFER at block {height}"))?;
     }

@@ -3,6 +3,7 @@
 mod builds;
 mod certificates;
 mod epochs;
+mod finalize;
 mod finances;
 mod hashes;
 mod load;
@@ -20,6 +21,7 @@ mod upgrade;
 mod verdict;
 
 pub use builds::Build;
+pub use finalize::{Finalized, finalize};
 pub use finances::Finances;
 pub use load::{ClassLoad, Latency};
 pub use overview::{Lanes, Overview, ReplicaView};
@@ -30,5 +32,5 @@ pub use shards::check_retired;
 pub use slow::{Part, Slow};
 pub use stages::StageTime;
 pub use stopping::Clearance;
-pub use upgrade::{Finalized, Upgrade, finalize};
+pub use upgrade::Upgrade;
 pub use verdict::{Cause, Verdict};

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tidewater_cluster::Report;
 use tidewater_config::{ClusterFile, Folder, HostList, NodeName};
-use tidewater_monitor::{Clearance, Overview, Sample};
+use tidewater_monitor::{Clearance, Overview, Sample, Upgrade};
 use tidewater_types::epoch::Plan;
 use tidewater_types::{Epoch, GatewayId, NodeId, ReplicaId, Shard};
 
@@ -160,6 +160,21 @@ fn a_stray_says_nothing_of_a_stopped_venues_rules() {
     let (cluster, now) = two_histories(1, (10, 7), (0, 0), false, 0);
     let upgrade = Overview::new(&cluster, &now, &now).upgrade.unwrap();
     assert_eq!(upgrade.rules, 4);
+}
+
+#[test]
+fn an_upgrade_that_is_not_final_names_the_old_bugs_and_the_way_back_that_is_left() {
+    let (mut cluster, _) = venue();
+    for (rules, names_an_epoch, way_back) in [
+        (5, false, "any node can go back to release 0.5.0"),
+        (5, true, "No node can go back to a release before 0.6.0"),
+        (6, true, "any node can go back to release 0.6.0"),
+    ] {
+        cluster.epoch = names_an_epoch.then(Default::default);
+        let said = Upgrade { rules, required_rules: rules, newest_rules: 7 }.describe(&cluster).unwrap();
+        assert!(said.contains("keeps the bugs that rules 7 fix") && said.contains(way_back), "{said}");
+    }
+    assert_eq!(Upgrade { rules: 7, required_rules: 7, newest_rules: 7 }.describe(&cluster), None);
 }
 
 #[test]
