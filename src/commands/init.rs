@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     checked.advise("init")?;
     if let Some(step) = args.edit.authority {
         print(format_args!(
-            "\nCopy every host's folder, restart any node of release 0.5.0, and wait until `tidewater status` exits 0. {}",
+            "\nCopy every host's folder, restart any node of a release before 0.7.0, and wait until `tidewater status` exits 0. {}",
             edit::after(step)
         ))?;
     }

@@ -1,6 +1,7 @@
 //! A client: the handle through which senders log in, and the limits that they share.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, Weak};
 
 use ed25519_dalek::SigningKey;
@@ -35,6 +36,8 @@ pub(crate) struct Shared {
     /// Names this client's dead-man switches. It is never 0.
     pub number: u32,
     pub finalized: Finalized,
+    /// A gateway has shown that rules 7 are in effect.
+    pub has_budgets: AtomicBool,
     /// A client has one switch for each sender, however often that logs in.
     switches: Mutex<HashMap<SenderId, Weak<Switch>>>,
     keeper: AbortHandle,
@@ -69,6 +72,7 @@ impl Client {
             chains: Mutex::default(),
             number: rand::random_range(1..=u32::MAX),
             finalized: Finalized::default(),
+            has_budgets: AtomicBool::new(false),
             switches: Mutex::default(),
             queries: Semaphore::new(QUERIES_IN_FLIGHT),
             keeper,

@@ -3,22 +3,23 @@
 //! No reply says which rules are in force, so the client sends such a message that does nothing. A gateway of release
 //! 0.5.0 answers by closing the connection. Hence it goes over a connection of its own.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_types::client::Verdict;
-use tidewater_types::grants::Delegation;
 use tidewater_types::orders::{AWAITS_FINALIZE, ClientSwitch};
-use tidewater_types::{AccountId, Entry, Outcome, Refusal, SenderId};
+use tidewater_types::{Entry, Refusal};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::connection::Connection;
 use crate::fate::may_pass;
 use crate::watch::Copy;
-use crate::{Error, Failure, Sender, session};
+use crate::{Error, Sender, session};
 
 pub const ASK_EVERY: Duration = Duration::from_secs(5);
-/// Why a gateway of 0.5.0 closes the connection. Any other end of it is no answer.
+/// Why a gateway of an earlier release closes the connection. Any other end of it is no answer.
 const UNKNOWN_ACTION: &str = "a frame is not a request";
 
 /// What the senders of a client share.
@@ -54,13 +55,6 @@ impl Sender {
         answer
     }
 
-    /// Grants all markets with no limits, and the right to set leverage. Before `finalize` every grant has that right, and none
-    /// can say so.
-    pub async fn grant_in_full(&self, account: AccountId, agent: SenderId) -> Result<Outcome, Failure> {
-        let may_set_leverage = self.ask_if_finalized(Duration::ZERO).await != Ok(false);
-        self.execute(Delegation { may_set_leverage, ..Delegation::new(account, agent) }.into()).await
-    }
-
     pub(crate) async fn await_finalize(&self) {
         while !self.is_finalized() {
             sleep(ASK_EVERY).await;
@@ -70,21 +64,33 @@ impl Sender {
 
     /// Disarms this client's switch, which has never been armed.
     async fn probe(&self) -> Option<Result<bool, Refusal>> {
-        let (client, link) = (self.client(), &self.client().link);
-        let secret = link.keys.borrow().by_sender.get(&self.id())?.clone();
-        let (connection, reader, writer) =
-            session::greet(link, &link.connection(None).await.endpoint).await.ok()?;
-        let asking = async {
-            if let Err(reason) = connection.login(&secret).await? {
-                return Some(Err(Refusal::Invalid(Error::Login(reason).to_string())));
-            }
+        let client = self.client();
+        let ask = |connection| async move {
             let action = ClientSwitch { client: client.shared.number, at: None }.into();
             let entry = Entry { sender: self.id(), key: client.fresh_key(), action };
-            match Copy::send(connection.clone(), entry)?.verdict().await {
+            match Copy::send(connection, entry)?.verdict().await {
                 Verdict::Outcome { .. } => Some(Ok(true)),
                 Verdict::Refused(Refusal::Invalid(why)) if why == AWAITS_FINALIZE => Some(Ok(false)),
                 Verdict::Refused(refusal) => Some(Err(refusal)),
                 _ => None,
+            }
+        };
+        self.ask_apart(ask).await
+    }
+
+    /// Asks whether the venue knows some request, over a new connection. A gateway that cannot read it has said no.
+    pub(crate) async fn ask_apart<F: Future<Output = Option<Result<bool, Refusal>>>>(
+        &self,
+        ask: impl FnOnce(Arc<Connection>) -> F,
+    ) -> Option<Result<bool, Refusal>> {
+        let link = &self.client().link;
+        let secret = link.keys.borrow().by_sender.get(&self.id())?.clone();
+        let (connection, reader, writer) =
+            session::greet(link, &link.connection(None).await.endpoint).await.ok()?;
+        let asking = async {
+            match connection.login(&secret).await? {
+                Ok(_) => ask(connection.clone()).await,
+                Err(reason) => Some(Err(Refusal::Invalid(Error::Login(reason).to_string()))),
             }
         };
         tokio::select! {

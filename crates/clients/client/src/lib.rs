@@ -16,6 +16,7 @@ mod disconnect;
 mod error;
 mod fate;
 mod finalized;
+mod grants;
 mod keeper;
 mod link;
 mod market;

@@ -4,7 +4,6 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::detail::Detail;
 use tidewater_types::fees::FeeRates;
-use tidewater_types::grants::FullGrant;
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::margin::MarginView;
 use tidewater_types::operators::{OperatorKeyView, Proposal};
@@ -112,28 +111,6 @@ impl Sender {
         loop {
             let query = Query::Accounts { after: all.last().map(|it| it.id) };
             let (page, more) = ask!(self, query, Answer::Accounts { accounts, more } => (accounts, more))?;
-            all.extend(page);
-            if !more {
-                return Ok(all);
-            }
-        }
-    }
-
-    /// An account's grants, with their limits and how much of them is used. An agent that is no supervisor gets only its own.
-    pub async fn grants(&self, account: AccountId) -> Result<Vec<FullGrant>, Error> {
-        self.all_grants(|last| Query::Grants { account, after: last.map(|it| it.agent) }).await
-    }
-
-    /// The grants that this sender holds, on any account.
-    pub async fn own_grants(&self) -> Result<Vec<FullGrant>, Error> {
-        self.all_grants(|last| Query::OwnGrants { after: last.map(|it| it.account) }).await
-    }
-
-    async fn all_grants(&self, after: impl Fn(Option<&FullGrant>) -> Query) -> Result<Vec<FullGrant>, Error> {
-        let mut all = Vec::new();
-        loop {
-            let (page, more) =
-                ask!(self, after(all.last()), Answer::Grants { grants, more, .. } => (grants, more))?;
             all.extend(page);
             if !more {
                 return Ok(all);

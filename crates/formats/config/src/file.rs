@@ -16,7 +16,7 @@ use crate::{Address, Error, Folder, check, durable, keys, read_text};
 
 /// The version of the file's format.
 pub const VERSION: u32 = 1;
-/// Nodes and clients of 0.5.0 refuse a key that they do not know. So this setting, which they can do without, is a comment to them.
+/// Nodes and clients of earlier releases refuse a key that they do not know. So this setting, which they can do without, is a comment to them.
 const LEADER_REGION: &str = "#setting: leader_region =";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

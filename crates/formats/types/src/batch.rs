@@ -29,7 +29,7 @@ impl LaneKind {
     /// Whether its batches may be proposed before they are certified. Voters of earlier rules take every order that is
     /// proposed to be certified.
     pub fn may_overlap(self, rules: crate::seal::Rules) -> bool {
-        self != Self::Orders || rules >= crate::seal::Rules::V6
+        self != Self::Orders || rules >= crate::seal::Rules::V7
     }
 
     pub const ALL: [Self; 3] = [Self::Cancels, Self::Heavy, Self::Orders];

@@ -1,4 +1,4 @@
-//! Budgets on grants, and the closing of positions by the venue. All of it is known from rules 6 on.
+//! Budgets on grants, and the closing of positions by the venue. All of it is known from rules 7 on.
 //!
 //! `docs/budgets.md` has the rules.
 

@@ -46,7 +46,7 @@ impl Proofs {
             let held = history.linked.iter().flatten().filter_map(|vertex| vertex.receipts.tip(lane));
             let is_certified = held.filter(|held| held.seq >= tip.seq).count() >= QUORUM;
             let is_order = lane.kind == LaneKind::Orders;
-            if !is_certified && (is_order && anchor.rules < Rules::V6 || !anchor.constants.overlap) {
+            if !is_certified && (is_order && anchor.rules < Rules::V7 || !anchor.constants.overlap) {
                 return Err(format!("uncertified: anchor {index} takes {lane:?} beyond its fourth receipt"));
             }
             coverage.count(if is_certified { "tips certified first" } else { "tips overlapped" });

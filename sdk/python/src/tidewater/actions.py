@@ -209,7 +209,7 @@ class Budget(Plain):
         )
 
 
-# A gateway of 0.5.0 refuses a field that it does not know, even if that is null.
+# An older gateway refuses a field that it does not know, even if that is null.
 class Grant(Tagged, omit_defaults=True):
     """Lets `agent` trade `account` from the next block on. No `markets` means all of them."""
 

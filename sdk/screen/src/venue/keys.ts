@@ -113,7 +113,7 @@ export async function asOwner<T>(
   });
 }
 
-/** Until an upgrade from 0.5.0 is final, every grant lets its agent set leverage, and none may say so. */
+/** Before rules 7, every grant lets its agent set leverage, and none may say so. */
 async function grantAll(owner: Sender, account: number, agent: number): Promise<void> {
   const plain = { type: "grant", account, agent } as const;
   await execute(owner, { ...plain, may_set_leverage: true }).catch((error: unknown) => {

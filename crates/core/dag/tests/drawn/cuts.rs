@@ -124,24 +124,26 @@ fn a_replica_that_has_not_caught_up_gives_no_receipt_that_counts() {
 }
 
 #[test]
-fn before_rules_6_cancels_may_run_ahead_of_their_certificate_and_orders_may_not() {
-    check(
-        "
-        ms | 1                       | 2
-        a  | c3 o3 wants-c3 wants-o3 |
-        b  | c3 o3                   |
-        c  |                         | o3
-        d  |                         | o3
-        e  |                         |
-        f  |                         |
-        g  |                         |
-        => | c3                      | o3
-        ",
-    );
+fn before_rules_7_cancels_may_run_ahead_of_their_certificate_and_orders_may_not() {
+    for rules in ["", "last-rules"] {
+        check(&format!(
+            "
+            ms | 1                       | 2
+            a  | c3 o3 wants-c3 wants-o3 | {rules}
+            b  | c3 o3                   |
+            c  |                         | o3
+            d  |                         | o3
+            e  |                         |
+            f  |                         |
+            g  |                         |
+            => | c3                      | o3
+            "
+        ));
+    }
 }
 
 #[test]
-fn from_rules_6_orders_may_run_ahead_too_unless_the_leader_is_strict_and_are_never_held_back() {
+fn from_rules_7_orders_may_run_ahead_too_unless_the_leader_is_strict_and_are_never_held_back() {
     check(
         "
         ms | 1                     | 2  | 3                  | 4

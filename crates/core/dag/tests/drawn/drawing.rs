@@ -18,7 +18,8 @@
 //! | `overloaded` | In `a`'s row: this anchor's seal may pass the heavy lanes |
 //! | `strikes3` | In `a`'s row: it would strike out the last three replicas |
 //! | `old-rules` | In `a`'s row, as a term begins: its leader has rules 3 |
-//! | `finalized` | Anywhere: the venue has rules 6 |
+//! | `finalized` | Anywhere: the venue has rules 7 |
+//! | `last-rules` | Anywhere: it has rules 6 |
 
 use std::sync::Arc;
 
@@ -107,8 +108,10 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
     let (mut parent, mut term, mut sequencer) = (root(), root().id.term, None);
     if drawing.contains("old-rules") {
         parent.rules = Rules::V3;
-    } else if drawing.contains("finalized") {
+    } else if drawing.contains("last-rules") {
         parent.rules = Rules::V6;
+    } else if drawing.contains("finalized") {
+        parent.rules = Rules::V7;
     }
     let mut pens: Vec<Pen> = ReplicaId::all().map(Pen::new).collect();
     let (mut stored, mut changes) = (Vec::new(), Vec::new());
@@ -266,7 +269,7 @@ impl Pen {
             "active" => vertex.standing = Standing::Active,
             "low" => vertex.disk_low = true,
             "behind" | "current" => self.is_behind = name == "behind",
-            "overloaded" | "old-rules" | "finalized" => {}
+            "overloaded" | "old-rules" | "last-rules" | "finalized" => {}
             "strikes" => self.strikes = number as usize,
             "strict" => self.is_strict = true,
             "cold" | "new-term" => {}

@@ -29,7 +29,7 @@ pub struct GrantTerms {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Role {
-    /// As rules 5 make them. The agent may set leverage.
+    /// As rules 5 and 6 make them. The agent may set leverage.
     Trader,
     /// The agent cannot trade, but may cancel any order on the account, close its positions and revoke its other agents.
     Supervisor,

@@ -206,7 +206,7 @@ impl Engine {
             }
             Action::Grant { .. } | Action::GrantWithin(_) | Action::Delegate(_) => {
                 let terms = action.delegation().expect("it is a grant");
-                // Rules 5 keep a `GrantWithin`'s limits even if it sets none.
+                // Earlier rules keep a `GrantWithin`'s limits even if it sets none.
                 let has_limits =
                     matches!(action, Action::GrantWithin(_)) || terms.limits != Limits::default();
                 (Some(terms.account), done(self.delegate(sender, key, terms, has_limits)))

@@ -16,7 +16,7 @@ pub enum Change {
     Deadlines,
     /// Every grant has limits, which no order reaches.
     LimitedGrants,
-    /// Every grant has a total value and a loss limit, which no account reaches. It needs rules 6.
+    /// Every grant has a total value and a loss limit, which no account reaches. It needs rules 7.
     Budgets,
     /// Every account has chosen its leverage in each of its markets.
     ChosenLeverage,

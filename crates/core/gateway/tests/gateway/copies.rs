@@ -125,12 +125,14 @@ fn a_budget_is_refused_until_the_engine_can_enforce_it() {
     ] {
         let mut rig = Rig::new();
         let entry = Entry { action, ..rig.cancel() };
-        rig.submit(1, &entry);
-        assert_eq!(rig.verdicts(), [(1, Verdict::Refused(Refusal::Invalid(orders::AWAITS_FINALIZE.into())))]);
-        assert_eq!(rig.submissions, []);
-
-        rig.hear(executor(0), ToGateway::Required(seal::Rules::V6));
-        rig.submit(2, &entry);
+        for (id, next) in [(1, seal::Rules::V6), (2, seal::Rules::V7)] {
+            rig.submit(id, &entry);
+            let refusal = Refusal::Invalid(orders::AWAITS_FINALIZE.into());
+            assert_eq!(rig.verdicts(), [(id, Verdict::Refused(refusal))]);
+            assert_eq!(rig.submissions, []);
+            rig.hear(executor(0), ToGateway::Required(next));
+        }
+        rig.submit(3, &entry);
         rig.submission();
     }
 }

@@ -8,7 +8,8 @@
 //! |---|---|
 //! | `[a1.2]` | It is that anchor |
 //! | `[b2.3<a1,c1,o2]` | Its parent is of term `a1`, and it takes the cancels and orders of `g`'s worker that far |
-//! | `[a1.2,finalized]` | It and the anchors after it have rules 6 |
+//! | `[a1.2,finalized]` | It and the anchors after it have rules 7 |
+//! | `[a1.2,rules-6]` | The same with rules 6 |
 //! | `a1.2` | A vote |
 //! | `b2` | A promise |
 //! | `?`, `!` | It suspects its leader, or no longer does |
@@ -162,7 +163,8 @@ impl Drawing {
         anchor.constants.overlap = true;
         for part in parts {
             match part {
-                "finalized" => anchor.rules = tidewater_types::seal::Rules::V6,
+                "rules-6" => anchor.rules = tidewater_types::seal::Rules::V6,
+                "finalized" => anchor.rules = tidewater_types::seal::Rules::V7,
                 batch => raise(&mut anchor.cut, batch),
             }
         }

@@ -70,23 +70,25 @@ fn not_on_a_receipt_from_a_worker_that_the_anchor_does_not_name() {
 
 /// Their four receipts are in the anchor's history, even if this replica cannot hear those who gave them.
 #[test]
-fn before_rules_6_for_orders_at_once() {
-    check(
-        "
-        a  | [a1.2,o1]
-        b  |
-        c  |
-        d  |
-        e  |
-        f* |
-        g  |
-        ",
-        "a1, votes a1.2",
-    );
+fn before_rules_7_for_orders_at_once() {
+    for anchor in ["[a1.2,o1]", "[a1.2,rules-6,o1]"] {
+        let drawing = format!(
+            "
+            a  | {anchor}
+            b  |
+            c  |
+            d  |
+            e  |
+            f* |
+            g  |
+            "
+        );
+        check(&drawing, "a1, votes a1.2");
+    }
 }
 
 #[test]
-fn from_the_first_anchor_of_rules_6_only_for_orders_that_it_holds() {
+fn from_the_first_anchor_of_rules_7_only_for_orders_that_it_holds() {
     for (held, outcome) in [("", "a1, votes a1.1"), ("holds-o1", "a1, votes a1.2")] {
         let drawing = format!(
             "

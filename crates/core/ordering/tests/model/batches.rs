@@ -15,7 +15,7 @@ pub enum Kind {
 impl Kind {
     /// Whether its proof overlaps the vote. If not, it is certified before it is proposed.
     pub fn overlaps(self, rules: Rules) -> bool {
-        self == Self::Cancel || rules >= Rules::V6
+        self == Self::Cancel || rules >= Rules::V7
     }
 }
 

@@ -20,8 +20,8 @@
 //! | A struck incarnation is never named again, and its replica still counts as running | A fork |
 //! | A witness is only ever the fourth, and an heir that restarts is none | A fork |
 //! | Two that are caught up suffice only with the other two of four, and one never does | A fork |
-//! | A vote for a cancel, or from rules 6 for an order, needs the batch or its certificate | A batch that can be lost |
-//! | Orders are proposed early only in an anchor of rules 6, and a voter goes by that anchor's rules | A batch that can be lost |
+//! | A vote for a cancel, or from rules 7 for an order, needs the batch or its certificate | A batch that can be lost |
+//! | Orders are proposed early only in an anchor of rules 7, and a voter goes by that anchor's rules | A batch that can be lost |
 //! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
 //! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |
 //! | A vote for a batch that is gone for good is taken back | A venue that cannot heal |

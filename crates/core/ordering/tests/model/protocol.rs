@@ -458,7 +458,8 @@ impl<const N: usize> Venue<N> {
         let (term, Some(mut office)) = self.terms[place].clone() else { return };
         let mut anchor = Anchor { term, adds, ..newest(&office.chain) };
         if finalizes && office.start == Start::Warm {
-            anchor.rules = Rules(self.committed[0].rules.0 + 1);
+            // The model tells rules 5 from rules 6 in nothing.
+            anchor.rules = if self.committed[0].rules < Rules::V5 { Rules::V5 } else { Rules::V7 };
         }
         let is_ready = office.start == Start::Warm && !orders_the_batch(&office.chain);
         let is_early =
