@@ -35,7 +35,7 @@ async fn another_client_keeps_no_dead_ones_switch_from_firing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_lives_through_finalize_keeps_its_orders_until_it_dies() {
-    let variables = vec![(BEGIN_UNFINALIZED, "1")];
+    let variables = vec![(BEGIN_UNFINALIZED, "5")];
     let venue = Venue::start_with(tidewater_cluster::Options { variables, ..Default::default() }).await;
     let (maker, watcher) = (venue.login("alice", 0).await, venue.login("alice", 3).await);
     catch_up(&watcher).await;

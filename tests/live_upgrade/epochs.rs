@@ -1,14 +1,14 @@
-//! Upgrades beside restores and forced starts. The last release forced a start with a flag, and wrote no plan.
+//! Upgrades beside restores and forced starts. Release 0.5.0 forced a start with a flag, and wrote no plan.
 
 use std::fs;
 
 use serde_json::Value;
 use tidewater_config::ClusterFile;
+use tidewater_types::release::Release::{BeforeLast, This};
 use tidewater_types::{Epoch, Height, NodeId, ReplicaId};
 
 use crate::room::room_for_a_venue;
 use crate::traders::Traders;
-use crate::venue::Release::{Last, This};
 use crate::venue::{Venue, eventually, said};
 use crate::weed::URL;
 use crate::{PRIMARY, of_replicas, roll, verify_store};
@@ -28,22 +28,24 @@ fn replace_machine(venue: &mut Venue, which: impl Fn(NodeId) -> bool) {
 }
 
 #[test]
-#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds the last release"]
-fn a_venue_that_the_last_release_restored_and_forced_is_upgraded_while_it_trades() {
-    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new());
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds release 0.5.0"]
+fn a_venue_that_0_5_0_restored_and_forced_is_upgraded_while_it_trades() {
+    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new(BeforeLast));
     let hosts =
         Vec::from_iter(venue.cluster.nodes_by_host().into_keys().map(|it| venue.cluster.folder.host(it)));
-    venue.run(Last, &format!("backup backup --dir {}", venue.folder_of(PRIMARY).path().display())).unwrap();
+    venue
+        .run(BeforeLast, &format!("backup backup --dir {}", venue.folder_of(PRIMARY).path().display()))
+        .unwrap();
     venue.kill(|_| true);
-    venue.run(Last, "restore backup --after-epoch 0").unwrap();
+    venue.run(BeforeLast, "restore backup --after-epoch 0").unwrap();
     for host in &hosts {
-        venue.run(Last, &format!("restore backup --dir {}", host.path().display())).unwrap();
+        venue.run(BeforeLast, &format!("restore backup --dir {}", host.path().display())).unwrap();
     }
-    venue.install(Last, |_| true);
+    venue.install(BeforeLast, |_| true);
     venue.kill(|node| matches!(node, NodeId::Primary(_)));
-    (0..4).for_each(|it| venue.start(Last, primary(it), &["--force-start"]));
-    eventually(|| venue.run(Last, "operator capacity 333000"));
-    venue.install(Last, |node| (4..7).any(|it| node == primary(it)));
+    (0..4).for_each(|it| venue.start(BeforeLast, primary(it), &["--force-start"]));
+    eventually(|| venue.run(BeforeLast, "operator capacity 333000"));
+    venue.install(BeforeLast, |node| (4..7).any(|it| node == primary(it)));
 
     let traders = Traders::start(venue);
     let epoch = traders.await_trades().epoch();
@@ -56,7 +58,7 @@ fn a_venue_that_the_last_release_restored_and_forced_is_upgraded_while_it_trades
         .into_iter()
         .for_each(|node| venue.start(This, node, &[]));
     replace_machine(venue, of_replicas(&[4, 5, 6]));
-    venue.install(Last, of_replicas(&[5, 6]));
+    venue.install(BeforeLast, of_replicas(&[5, 6]));
     venue.install(This, of_replicas(&[5, 6]));
 
     let finalized = eventually(|| venue.run(This, "finalize"));
@@ -69,9 +71,9 @@ fn a_venue_that_the_last_release_restored_and_forced_is_upgraded_while_it_trades
 }
 
 #[test]
-#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds the last release"]
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds release 0.5.0"]
 fn a_forced_start_in_the_middle_of_a_roll_needs_this_release_and_ends_the_way_back() {
-    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new());
+    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new(BeforeLast));
     let traders = Traders::start(venue);
     venue.install(This, of_replicas(&[0, 1]));
     verify_store(venue, &traders, This);
@@ -93,7 +95,7 @@ fn a_forced_start_in_the_middle_of_a_roll_needs_this_release_and_ends_the_way_ba
             command.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY").output().unwrap();
         assert!(output.status.success(), "{}", said(&output));
     }
-    let old = venue.node(Last, primary(3)).output().unwrap();
+    let old = venue.node(BeforeLast, primary(3)).output().unwrap();
     assert!(old.status.code() == Some(78) && said(&old).contains("unknown field `epoch`"), "{}", said(&old));
 
     venue.install(This, |_| true);

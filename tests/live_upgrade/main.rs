@@ -1,6 +1,8 @@
-//! A venue that trades on the last release's own binary is upgraded to this one, by the steps of `docs/upgrading.md`.
+//! A venue that trades on an earlier release's own binary is upgraded to this one, by the steps of `docs/upgrading.md`.
 //! Every node is stopped by SIGKILL.
 
+#[path = "../calm/mod.rs"]
+mod calm;
 mod epochs;
 #[path = "../last_release/mod.rs"]
 mod last_release;
@@ -16,11 +18,11 @@ use std::fs;
 use std::process::Stdio;
 
 use serde_json::Value;
+use tidewater_types::release::Release::{self, BeforeLast, Last, This};
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
 use crate::room::room_for_a_venue;
 use crate::traders::Traders;
-use crate::venue::Release::{self, Last, This};
 use crate::venue::{Venue, eventually, said};
 use crate::weed::{Running, URL};
 
@@ -40,13 +42,22 @@ const COMMANDS: &str = "\
     tickers --as typist, trades BTC-PERP --as typist, candles BTC-PERP --as typist, block --as typist, operator log";
 
 fn use_the_command_line(venue: &Venue) {
-    for (release, gateway) in [(Last, 0), (Last, 1), (This, 0), (This, 1)] {
+    for (release, gateway) in [(venue.old, 0), (venue.old, 1), (This, 0), (This, 1)] {
         for command in COMMANDS.split(", ") {
-            // The last release refuses orders while the machine stalls.
+            // Release 0.5.0 refuses orders while the machine stalls.
             eventually(|| venue.run(release, &format!("{command} --gateway {gateway}")));
         }
     }
-    [Last, This].into_iter().for_each(|release| _ = eventually(|| venue.run(release, "status")));
+    [venue.old, This].into_iter().for_each(|release| _ = eventually(|| venue.run(release, "status")));
+}
+
+/// Release 0.5.0 may refuse any message while the machine stalls, so only a venue that has left it is held to this.
+fn with_no_failed_message(venue: &mut Venue, traders: &Traders, work: impl FnOnce(&mut Venue)) {
+    traders.await_trades();
+    let before = traders.failures();
+    work(venue);
+    traders.await_trades();
+    assert!(venue.old == BeforeLast || traders.failures() == before, "{:#?}", traders.failures());
 }
 
 /// The replicas go first, so the other nodes meet the later release on the way forward, and the earlier one on the way back.
@@ -65,11 +76,11 @@ fn roll(venue: &mut Venue, traders: &Traders, release: Release) {
     venue.assert_every_message_was_read();
 }
 
-/// Takes some replicas' primaries back to the last release, and the other replicas' workers.
+/// Takes some replicas' primaries back to the old release, and the other replicas' workers.
 fn split_the_replicas(venue: &mut Venue, traders: &Traders) {
     for replica in 0..7 {
         let is_primary = replica % 2 == 0;
-        venue.install(Last, |node| {
+        venue.install(venue.old, |node| {
             of_replicas(&[replica])(node) && matches!(node, NodeId::Primary(_)) == is_primary
         });
         traders.await_trades();
@@ -98,43 +109,53 @@ fn verify_store(venue: &Venue, traders: &Traders, release: Release) {
     assert!(verified.contains("blocks 1 to"), "{verified}");
 }
 
-#[test]
-#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds the last release"]
-fn a_trading_venue_goes_forward_and_back_and_is_finalized_through_kills() {
-    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new());
-    let traders = Traders::start(venue);
-    verify_store(venue, &traders, This);
+fn assert_rules(venue: &mut Venue, rules: u16) {
+    venue.await_status(This, |status| status["upgrade"]["rules"] == rules);
+}
 
-    roll(venue, &traders, This);
-    assert!(!traders.has_the_new_rules());
-    verify_store(venue, &traders, Last);
+/// The venue trades under `rules`, on its old release.
+fn go_forward_and_back_and_finalize_through_kills(venue: &mut Venue, traders: Traders, rules: u16) {
+    let (old, all) = (venue.old, &traders);
+    let roll = |venue: &mut Venue, release| with_no_failed_message(venue, all, |it| roll(it, all, release));
+    verify_store(venue, &traders, This);
+    assert!(!traders.has_budgets());
+
+    roll(venue, This);
+    assert_eq!([traders.has_clients_switches(), traders.has_budgets()], [rules >= 6, false]);
+    let said_by_status = eventually(|| venue.run(This, "status"));
+    let warning = format!("under rules {rules}, so the venue keeps the bugs that rules 7 fix");
+    assert!(said_by_status.contains(&warning), "{said_by_status}");
+    verify_store(venue, &traders, old);
     // Each release catches up from what only the other has written.
-    replace_disk(venue, Last, 6);
-    split_the_replicas(venue, &traders);
+    with_no_failed_message(venue, &traders, |venue| {
+        replace_disk(venue, old, 6);
+        split_the_replicas(venue, &traders);
+    });
     // A cold start, with every node on the release that it had.
     venue.restart_all();
-    traders.await_trades();
-    roll(venue, &traders, Last);
+    roll(venue, old);
     replace_disk(venue, This, 5);
     assert!(venue.run(This, "finalize").is_err());
-    roll(venue, &traders, This);
+    roll(venue, This);
+    assert_rules(venue, rules);
 
-    let finalizing =
-        Running(venue.command(This, venue.dir.path(), "finalize").stdout(Stdio::null()).spawn().unwrap());
-    venue.await_status(This, |_| true);
-    venue.install(This, of_replicas(&[0, 1, 2]));
-    drop(finalizing);
-    eventually(|| venue.run(This, "finalize"));
-    venue.await_status(This, |status| status["upgrade"]["rules"] == 6);
-    traders.await_trades();
-    assert!(traders.has_the_new_rules());
+    with_no_failed_message(venue, &traders, |venue| {
+        let mut command = venue.command(This, venue.dir.path(), "finalize");
+        let finalizing = Running(command.stdout(Stdio::null()).spawn().unwrap());
+        venue.await_status(This, |_| true);
+        venue.install(This, of_replicas(&[0, 1, 2]));
+        drop(finalizing);
+        eventually(|| venue.run(This, "finalize"));
+        assert_rules(venue, 7);
+    });
+    assert!(traders.has_clients_switches() && traders.has_budgets());
     use_the_command_line(venue);
 
-    let mark = venue.folder_of(PRIMARY).data(PRIMARY).join("needs-rules-6");
+    let mark = venue.folder_of(PRIMARY).data(PRIMARY).join("needs-rules-7");
     eventually(|| fs::metadata(&mark).map_err(|error| error.to_string()));
     venue.kill(|_| true);
-    let old = venue.node(Last, PRIMARY).output().unwrap();
-    assert_eq!(old.status.code(), Some(78), "{}", said(&old));
+    let refused = venue.node(old, PRIMARY).output().unwrap();
+    assert_eq!(refused.status.code(), Some(78), "{}", said(&refused));
     venue.install(This, |_| true);
     verify_store(venue, &traders, This);
     assert!(traders.stop_and_check() > 100);
@@ -142,15 +163,52 @@ fn a_trading_venue_goes_forward_and_back_and_is_finalized_through_kills() {
 }
 
 #[test]
-#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds the last release"]
-fn the_last_releases_folders_and_backup_open_whole() {
-    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new());
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds release 0.6.0"]
+fn a_trading_venue_of_0_6_0_goes_forward_and_back_and_is_finalized() {
+    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new(Last));
     let traders = Traders::start(venue);
-    for release in [This, Last] {
+    go_forward_and_back_and_finalize_through_kills(venue, traders, 6);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds releases 0.5.0 and 0.6.0"]
+fn so_does_one_that_0_6_0_never_finalized() {
+    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new(BeforeLast));
+    let traders = Traders::start(venue);
+    traders.await_trades();
+    venue.old = Last;
+    venue.install(Last, |_| true);
+    go_forward_and_back_and_finalize_through_kills(venue, traders, 5);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds release 0.5.0"]
+fn so_does_one_of_0_5_0() {
+    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new(BeforeLast));
+    let traders = Traders::start(venue);
+    go_forward_and_back_and_finalize_through_kills(venue, traders, 5);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds release 0.6.0"]
+fn the_folders_and_backup_of_0_6_0_open_whole() {
+    open_folders_and_backup(Last);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH, and builds release 0.5.0"]
+fn the_folders_and_backup_of_0_5_0_open_whole() {
+    open_folders_and_backup(BeforeLast);
+}
+
+fn open_folders_and_backup(old: Release) {
+    let (_turn, venue) = (room_for_a_venue(), &mut Venue::new(old));
+    let traders = Traders::start(venue);
+    for release in [This, old] {
         traders.await_trades();
         venue.install(release, |_| true);
     }
-    verify_store(venue, &traders, Last);
+    verify_store(venue, &traders, old);
     traders.stop_and_check();
 
     let positions = |venue: &Venue, release| {
@@ -158,8 +216,8 @@ fn the_last_releases_folders_and_backup_open_whole() {
         let answer: Value = serde_json::from_str(&shown).unwrap();
         answer.get("account").unwrap_or(&answer)["positions"][0]["size"].as_str().unwrap().to_owned()
     };
-    let (before, host) = (positions(venue, Last), venue.folder_of(PRIMARY));
-    venue.run(Last, &format!("backup backup --dir {}", host.path().display())).unwrap();
+    let (before, host) = (positions(venue, old), venue.folder_of(PRIMARY));
+    venue.run(old, &format!("backup backup --dir {}", host.path().display())).unwrap();
     venue.kill(|_| true);
     venue.run(This, "verify backup").unwrap();
     venue.run(This, "restore backup --after-epoch 0").unwrap();

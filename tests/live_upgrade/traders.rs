@@ -1,8 +1,9 @@
 //! Clients that trade and follow a feed all through an upgrade, and then hold the venue to what it told them.
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex};
 
-use tidewater_client::{Client, Failure, Options, Sender, SigningKey};
+use tidewater_client::{Client, Error, Failure, Options, Sender, SigningKey};
 use tidewater_config::keys;
 use tidewater_types::action::Operation;
 use tidewater_types::block::BlockHeader;
@@ -38,6 +39,8 @@ pub struct Traders {
     following: JoinHandle<()>,
     visits: Vec<JoinHandle<()>>,
     rounds: Rounds,
+    /// How many it has made, so that each is tried with another leverage.
+    grants: Cell<u16>,
     runtime: Runtime,
 }
 
@@ -46,7 +49,7 @@ pub fn order(account: AccountId, side: Side, price: u32, time_in_force: TimeInFo
     Order { account, market: MARKET, side, time_in_force, reduce_only: false, self_trade, price, size }
 }
 
-/// The last release calls a stall of this machine an outage, and refuses messages meanwhile. One that was refused or
+/// Release 0.5.0 calls a stall of this machine an outage, and refuses messages meanwhile. One that was refused or
 /// expired never runs.
 pub async fn execute(sender: &Sender, action: Action) -> Effect {
     loop {
@@ -88,7 +91,10 @@ async fn open(venue: &Venue) -> (Sender, Vec<Sender>) {
         operate(Operation::OpenAccount { owner, deposit: Money(10i128.pow(15)) }).await;
         senders.push(operator.client().login(key(name)).await.unwrap());
     }
-    (login("oracle").await, senders)
+    // From rules 6 on, a market takes no orders before its first price.
+    let oracle = login("oracle").await;
+    assert_eq!(execute(&oracle, Action::Prices(vec![(MARKET, Price(MARK))])).await, Effect::Done);
+    (oracle, senders)
 }
 
 async fn trade(oracle: Sender, senders: Vec<Sender>, told: Arc<Mutex<Told>>) {
@@ -149,7 +155,7 @@ impl Traders {
         let visits = runtime.block_on(visit_each_gateway(venue, &rounds));
         runtime.block_on(senders[0].cancel_on_disconnect(PATIENCE)).unwrap();
         let trading = runtime.spawn(trade(oracle, senders.clone(), told.clone()));
-        Self { senders, told, trading, following, visits, rounds, runtime }
+        Self { senders, told, trading, following, visits, rounds, grants: Cell::new(0), runtime }
     }
 
     /// Waits until the feed, which comes through the relays, has shown some more trades, and every visitor and its feeds have gone on. Returns a height before them.
@@ -182,14 +188,36 @@ impl Traders {
         account.positions.first().map_or(0, |position| position.size.unsigned_abs())
     }
 
-    /// Whether a client may have a dead-man switch of its own, as from rules 6 on. Only this release's gateways can be asked.
-    pub fn has_the_new_rules(&self) -> bool {
+    /// Whether a client may have a dead-man switch of its own, as from rules 6 on. No gateway of 0.5.0 can be asked.
+    pub fn has_clients_switches(&self) -> bool {
         let action = Action::from(orders::ClientSwitch { client: 7, at: None });
         eventually(|| match self.runtime.block_on(self.senders[4].execute(action.clone())) {
             Ok(Outcome { effect: Effect::Done, .. }) => Ok(true),
             Err(Failure::Refused(Refusal::Invalid(why))) if why == orders::AWAITS_FINALIZE => Ok(false),
             other => Err(format!("{other:?}")),
         })
+    }
+
+    /// Whether grants have budgets, as from rules 7 on. Either way, one that is made in full lets its agent set leverage.
+    pub fn has_budgets(&self) -> bool {
+        let (owner, agent, account) = (&self.senders[4], &self.senders[3], AccountId(4));
+        self.runtime.block_on(async {
+            assert_eq!(owner.grant_in_full(account, agent.id()).await.unwrap().effect, Effect::Done);
+            let (market, leverage) = (MARKET, Some(2 + self.grants.replace(self.grants.get() + 1)));
+            let choice = margin::LeverageChoice { account, market, leverage, isolated: false };
+            assert_eq!(execute(agent, choice.into()).await, Effect::Done);
+            match owner.grants(account).await {
+                Err(Error::Query(query::QueryError::NotFound)) => false,
+                grants => grants.unwrap().iter().any(|it| it.agent == agent.id()),
+            }
+        })
+    }
+
+    /// The messages that have had no outcome so far. All are sent through either gateway.
+    pub fn failures(&self) -> Vec<String> {
+        let told = self.told.lock().unwrap();
+        let failed = told.fates.iter().filter_map(|(_, key, fate)| Some((key, fate.as_ref().err()?)));
+        failed.map(|(key, failure)| format!("{key}: {failure}")).collect()
     }
 
     /// Every fate and header stands, and the feed and the past each show every trade once.

@@ -1,4 +1,4 @@
-//! A deployed venue with a store and relays, each of whose nodes runs either release.
+//! A deployed venue with a store and relays, each of whose nodes runs any of three releases.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -11,18 +11,14 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::NodeId;
+use tidewater_types::release::Release;
 
-use crate::last_release::last_release;
+use crate::calm::OUTLAST_STALLS;
+use crate::last_release::binary_of;
 use crate::weed::subnet::own_address;
 use crate::weed::{KEY_ID, Running, SECRET, Server, URL};
 
 pub const PATIENCE: Duration = Duration::from_secs(180);
-
-#[derive(Clone, Copy, Debug)]
-pub enum Release {
-    Last,
-    This,
-}
 
 /// Tries until `attempt` succeeds, and fails with its last complaint.
 #[track_caller]
@@ -46,15 +42,15 @@ pub struct Venue {
     installed: BTreeMap<NodeId, Release>,
     _store: Running,
     endpoint: String,
-    last_release: PathBuf,
+    /// The release that it is upgraded from.
+    pub old: Release,
     pub cluster: ClusterFile,
     pub dir: TempDir,
 }
 
 impl Venue {
-    /// The last release makes it, and runs it.
-    pub fn new() -> Self {
-        let last_release = last_release();
+    /// That release makes it, and runs it.
+    pub fn new(old: Release) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let objects = dir.path().join("objects");
         fs::create_dir(&objects).unwrap();
@@ -77,7 +73,7 @@ impl Venue {
             lines(2, 31, &region),
         );
         fs::write(dir.path().join("hosts.toml"), list).unwrap();
-        let mut init = Command::new(&last_release);
+        let mut init = Command::new(binary_of(old));
         let made = init.args(["init", "hosts.toml", "--dir", "."]).current_dir(dir.path()).output().unwrap();
         assert!(made.status.success(), "{}", said(&made));
         let cluster = ClusterFile::load(&Folder::new(dir.path()).cluster_file()).unwrap();
@@ -86,11 +82,11 @@ impl Venue {
             installed: BTreeMap::new(),
             _store: server.start(),
             endpoint,
-            last_release,
+            old,
             cluster,
             dir,
         };
-        venue.install(Release::Last, |_| true);
+        venue.install(old, |_| true);
         venue
     }
 
@@ -100,15 +96,12 @@ impl Venue {
     }
 
     pub fn command(&self, release: Release, dir: &Path, words: &str) -> Command {
-        let mut command = Command::new(match release {
-            Release::Last => &self.last_release,
-            Release::This => Path::new(env!("CARGO_BIN_EXE_tidewater")),
-        });
+        let mut command = Command::new(binary_of(release));
         command
             .current_dir(dir)
             .args(words.split(' '))
             .env("TIDEWATER_DIR", dir)
-            .env("TIDEWATER_FRUGAL", "1");
+            .envs([("TIDEWATER_FRUGAL", "1"), OUTLAST_STALLS]);
         command.env("AWS_ENDPOINT_URL", &self.endpoint).env("NO_PROXY", "*");
         command.env("AWS_ACCESS_KEY_ID", KEY_ID).env("AWS_SECRET_ACCESS_KEY", SECRET);
         command

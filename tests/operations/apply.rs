@@ -6,11 +6,12 @@ use std::process::{Command, Output, Stdio};
 
 use tidewater_cluster::Delivery;
 use tidewater_config::{ClusterFile, Folder, HostFiles, NamedEpoch, tls};
+use tidewater_types::release::Release;
 use tidewater_types::{Epoch, GatewayId, NodeId, ReplicaId};
 
 use crate::calm::OUTLAST_STALLS;
 use crate::deployment::{Deployment, host, in_replicas};
-use crate::last_release::last_release;
+use crate::last_release::binary_of;
 use crate::support::{Running, all_agree, await_status, command, room_for_a_venue, succeed};
 
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
@@ -203,9 +204,10 @@ fn the_leader_moves_to_the_region_that_the_list_names_and_the_last_release_reads
                 .any(|it| it["state"] == "leader" && it["region"] == region)
         });
     }
-    let mut old = Command::new(last_release());
-    let said = old.args(["status", "--dir"]).arg(venue.dir.path()).output().unwrap();
-    assert!(String::from_utf8_lossy(&said.stdout).contains("nodes are ready"), "{said:?}");
+    for old in [Release::BeforeLast, Release::Last].map(binary_of) {
+        let said = Command::new(old).args(["status", "--dir"]).arg(venue.dir.path()).output().unwrap();
+        assert!(String::from_utf8_lossy(&said.stdout).contains("nodes are ready"), "{said:?}");
+    }
     venue.edit("leader_region = 1", "leader_region = 3");
     venue.apply("", REFUSED, &["must be a region that has a replica"]);
 }
@@ -261,15 +263,20 @@ fn a_node_takes_only_a_fresh_delivery_that_the_authority_has_signed() {
 }
 
 #[test]
-fn a_node_of_the_last_release_is_named_and_nothing_changes() {
+fn a_node_of_an_earlier_release_is_named_and_nothing_changes() {
+    refuses_beside(Release::BeforeLast, "release 0.5.0");
+    refuses_beside(Release::Last, "release 0.6.0");
+}
+
+fn refuses_beside(release: Release, name: &str) {
     let dir = tempfile::tempdir().unwrap();
     let cluster = crate::deployment::init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
-    let mut old = Command::new(last_release());
+    let mut old = Command::new(binary_of(release));
     old.args(["node", "gateway-0", "--dir"]).arg(cluster.folder.host(cluster.host(GATEWAY)).path());
     expect(dir.path(), "", REFUSED, &["no node answers"]);
     let _gateway = Running(old.env("TIDEWATER_FRUGAL", "1").stderr(Stdio::null()).spawn().unwrap());
     await_status(dir.path(), |status| status["builds"][0].is_object());
-    expect(dir.path(), "--authority add", REFUSED, &["release 0.5.0", "runs on gateway-0", "by hand"]);
+    expect(dir.path(), "--authority add", REFUSED, &[name, "runs on gateway-0", "by hand"]);
     assert!(!cluster.folder.secrets().join("ca.next.key").exists());
 }
 

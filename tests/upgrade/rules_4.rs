@@ -8,13 +8,14 @@ use tempfile::TempDir;
 use tidewater_cluster::status;
 use tidewater_types::action::Operation;
 use tidewater_types::admin::Admin;
+use tidewater_types::release::Release;
 use tidewater_types::{
     AccountId, Action, Effect, FollowerId, GatewayId, Height, Money, NodeId, Price, Rejection, ReplicaId,
     SenderId, Shard,
 };
 
 use crate::given::Given;
-use crate::last_release::last_release;
+use crate::last_release::binary_of;
 use crate::venue::{BINARY, Venue, eventually, spawn_node};
 use crate::{ALICE, folder, remove, succeed, trade_on, verify_from_genesis};
 
@@ -32,20 +33,20 @@ pub async fn confirm_the_clock(venue: &Venue, folder: &Path) {
     venue.await_agreement().await;
 }
 
-async fn await_rules(venue: &Venue, rules: f64) {
+pub async fn await_rules(venue: &Venue, rules: f64) {
     venue.await_all("the rules", &NODES, |it| status::metric(it, "rules") == Some(rules)).await;
 }
 
-/// Replica 5 is wiped, so it runs the old rules from the genesis.
-async fn opens_whole_and_is_finalized(folder: TempDir) {
+/// Replica 5 is wiped, so it runs the old rules from the genesis. The venue trades under `rules` until it is finalized.
+pub async fn opens_whole_and_is_finalized(folder: TempDir, rules: f64) {
     let dir = folder.path();
     remove(dir, &["primary-5", "executor-5", "worker-5"], "");
     let (venue, given) = (Venue::start_nodes(dir).await, Given::read(dir));
-    await_rules(&venue, 5.0).await;
+    await_rules(&venue, rules).await;
     confirm_the_clock(&venue, dir).await;
     given.check(&venue).await;
     succeed(dir, "finalize");
-    await_rules(&venue, 6.0).await;
+    await_rules(&venue, 7.0).await;
     trade_on(&venue).await;
     venue.await_agreement().await;
     venue.await_archived(&NODES).await;
@@ -55,12 +56,12 @@ async fn opens_whole_and_is_finalized(folder: TempDir) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_0_4_0_stopped() {
-    opens_whole_and_is_finalized(folder!("rules-4-stopped.tar.xz")).await;
+    opens_whole_and_is_finalized(folder!("rules-4-stopped.tar.xz"), 5.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_0_5_0_stopped_and_never_finalized() {
-    opens_whole_and_is_finalized(folder!("rules-4-unfinalized.tar.xz")).await;
+    opens_whole_and_is_finalized(folder!("rules-4-unfinalized.tar.xz"), 5.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -84,12 +85,15 @@ async fn finalize_recalls_the_payment_and_the_stop_that_0_4_0_did_not_note() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_0_5_0_made() {
-    opens_whole_and_is_finalized(folder!("rules-5-stopped.tar.xz")).await;
+    opens_whole_and_is_finalized(folder!("rules-5-stopped.tar.xz"), 5.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_of_0_4_0_that_was_killed_under_load() {
-    let folder = folder!("rules-4-killed.tar.xz");
+    opens_whole_after_a_kill(folder!("rules-4-killed.tar.xz")).await;
+}
+
+pub async fn opens_whole_after_a_kill(folder: TempDir) {
     let (dir, given) = (folder.path(), Given::read(folder.path()));
     assert!(given.has_outcome_beyond_its_headers());
     // Killed again, the nodes have no snapshot of the new rules yet.
@@ -137,9 +141,9 @@ async fn assert_refuses(venue: &mut Venue, folder: &Path, node: NodeId) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "builds the last release"]
+#[ignore = "builds release 0.5.0"]
 async fn no_node_joins_or_harms_a_venue_that_runs_under_rules_4() {
-    let (folder, old) = (folder!("rules-4-stopped.tar.xz"), last_release());
+    let (folder, old) = (folder!("rules-4-stopped.tar.xz"), binary_of(Release::BeforeLast));
     let dir = folder.path();
     let mut venue = Venue::start_nodes_of(&old, dir).await;
     confirm_the_clock(&venue, dir).await;
@@ -169,10 +173,8 @@ async fn no_node_joins_or_harms_a_venue_that_runs_under_rules_4() {
     trade_on(&venue).await;
     drop(venue);
 
-    // Release 0.5.0 can still serve rules 5, and no older one can.
-    if std::env::var_os("TIDEWATER_LAST_RELEASE").is_none() {
-        let venue = Venue::start_nodes_of(&old, dir).await;
-        given.check_blocks(&venue, Height(1)).await;
-        venue.await_agreement().await;
-    }
+    // Release 0.5.0 can still serve rules 5.
+    let venue = Venue::start_nodes_of(&old, dir).await;
+    given.check_blocks(&venue, Height(1)).await;
+    venue.await_agreement().await;
 }

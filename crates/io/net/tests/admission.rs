@@ -235,8 +235,8 @@ fn a_host_that_missed_the_undoing_of_an_upgrade_stops_nobody_and_hears_of_the_re
 }
 
 /// An end of release 0.5.0, which has seen the chain require `rules`.
-fn of_the_last_release(venue: &Venue, node: NodeId, rules: Rules, lineage: Lineage) -> End {
-    release::play(release::Release::Last);
+fn of_release_0_5_0(venue: &Venue, node: NodeId, rules: Rules, lineage: Lineage) -> End {
+    release::play(release::Release::BeforeLast);
     let mut end = venue.start(node);
     end.command(Require(rules));
     end.net.set_lineage(lineage);
@@ -245,11 +245,10 @@ fn of_the_last_release(venue: &Venue, node: NodeId, rules: Rules, lineage: Linea
 }
 
 #[test]
-fn the_last_release_gets_a_link_only_once_either_end_knows_that_its_rules_are_in_effect() {
+fn release_0_5_0_gets_a_link_only_once_either_end_knows_that_its_rules_are_in_effect() {
     for (old_knows, new_knows) in [(Rules::V5, Rules::V4), (Rules::V4, Rules::V5)] {
         let venue = Venue::new(false);
-        let (mut old, mut new) =
-            (of_the_last_release(&venue, A, old_knows, Lineage::default()), venue.start(B));
+        let (mut old, mut new) = (of_release_0_5_0(&venue, A, old_knows, Lineage::default()), venue.start(B));
         new.command(Require(new_knows));
         new.command(Dial(A));
         while !new.net.is_linked(A) {
@@ -258,7 +257,7 @@ fn the_last_release_gets_a_link_only_once_either_end_knows_that_its_rules_are_in
     }
     let venue = Venue::new(false);
     let later = Lineage { epoch: Epoch(3), begun: true, ..Lineage::default() };
-    let (mut old, mut new) = (of_the_last_release(&venue, A, Rules::V4, later), venue.start(B));
+    let (mut old, mut new) = (of_release_0_5_0(&venue, A, Rules::V4, later), venue.start(B));
     old.command(Dial(B));
     expect_silence(&mut [&mut old, &mut new]);
     assert_eq!([old.net.take_news(), new.net.take_news()], [vec![], vec![]]);
@@ -280,7 +279,7 @@ fn a_survey_finds_a_venue_under_old_rules_and_tells_it_nothing() {
         for replica in [1, 2, 4, 6] {
             venue.file.replicas[replica].primary = free_address();
         }
-        let mut old = of_the_last_release(&venue, A, rules, Lineage { is_live, ..Lineage::default() });
+        let mut old = of_release_0_5_0(&venue, A, rules, Lineage { is_live, ..Lineage::default() });
         old.net.take_news();
         let file = venue.file.clone();
         let survey =

@@ -86,9 +86,10 @@ pub struct Node {
     pub is_retired: bool,
     /// It is a worker that the venue does not have just now, and nothing starts it.
     pub is_unlisted: bool,
-    /// This release is installed in place of the last, and whether it was when the node last started.
+    /// This release is installed in place of the old one.
     pub has_next: bool,
-    pub runs_next: bool,
+    /// The one that it last started on.
+    pub release: Release,
     /// It links only to releases that can run these.
     pub required: Rules,
 }
@@ -147,7 +148,7 @@ impl Node {
             shards,
             is_retired: false,
             has_next: false,
-            runs_next: false,
+            release: Release::BeforeLast,
             required: Rules::UNPROVEN,
             is_unlisted: matches!(id, NodeId::Worker(_, shard) if shard.0 >= shards),
         }
@@ -176,8 +177,8 @@ impl Node {
         }
     }
 
-    pub fn release(&self) -> Release {
-        if self.runs_next { Release::This } else { Release::Last }
+    pub fn runs_next(&self) -> bool {
+        self.release == Release::This
     }
 
     pub fn now(&self, now_us: Micros) -> Now {
@@ -197,9 +198,10 @@ impl Node {
         // A monotonic clock may start anywhere.
         self.mono_offset_us =
             if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
-        (self.runs_next, self.required) = (self.has_next, Rules::UNPROVEN);
-        release::play(self.release());
-        release::begin_unfinalized(scenario.upgrade.is_some());
+        self.release = if self.has_next { Release::This } else { scenario.origin.release };
+        self.required = Rules::UNPROVEN;
+        release::play(self.release);
+        release::begin_under(scenario.upgrade.map_or(Rules::NEWEST, |_| scenario.origin.rules));
         self.boot += 1;
         self.lineage = self.lineage.under(self.plan, self.id, self.disk.used_bytes() > 0);
         let (layout, disk) = (Layout { shards: self.shards, ..scenario.layout.clone() }, self.disk.handle());

@@ -7,7 +7,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_config::Topology;
 use tidewater_store::FakeBucket;
+use tidewater_types::release::Release;
 use tidewater_types::retention::Retention;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Micros, REPLICAS, ReplicaId};
 
@@ -55,12 +57,38 @@ impl Profile {
     }
 }
 
-/// How far an upgrade from the stand-in for the last release has got, when a run begins.
+/// How far an upgrade from the stand-in for an earlier release has got, when a run begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Upgrade {
     Planned,
     /// Every node runs this release, and only `finalize` is left.
     Rolled,
+}
+
+/// Where an upgrade starts from.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    pub release: Release,
+    pub rules: Rules,
+}
+
+impl Origin {
+    /// In the last, release 0.6.0 was never finalized.
+    const ALL: [Self; 3] = [
+        Self { release: Release::BeforeLast, rules: Rules::V5 },
+        Self { release: Release::Last, rules: Rules::V6 },
+        Self { release: Release::Last, rules: Rules::V5 },
+    ];
+
+    /// The rules that the venue has yet to take up, in turn.
+    pub fn steps(self) -> impl Iterator<Item = Rules> {
+        (self.rules.0 + 1..=Rules::NEWEST.0).map(Rules)
+    }
+
+    /// Each has 16 seeds in a row, since a seed's lower bits choose its profile.
+    fn of_seed(seed: u64) -> Self {
+        Self::ALL[(seed / 16 % 3) as usize]
+    }
 }
 
 pub struct Scenario {
@@ -71,6 +99,8 @@ pub struct Scenario {
     /// The venue begins with this many shards, and changes that. The layout has the most that it may get.
     pub first_shards: Option<u8>,
     pub upgrade: Option<Upgrade>,
+    /// It counts only if there is an upgrade.
+    pub origin: Origin,
     pub retention: Retention,
     pub store: Option<Arc<FakeBucket>>,
     /// Only two replicas index the past, as under heavy load.
@@ -126,6 +156,7 @@ impl Scenario {
             layout,
             first_shards: None,
             upgrade: None,
+            origin: Origin::of_seed(seed),
             retention,
             store: None,
             is_always_heavy: false,

@@ -209,7 +209,7 @@ fn a_change_of_the_number_of_workers_keeps_every_promise_with_no_excuse() {
 
 #[test]
 fn an_upgrade_goes_forward_back_and_forward_again_with_kills_at_each_stage() {
-    assert_all_pass(0..16, |seed| run_ambush(Ambush::KillThroughoutAnUpgrade, seed));
+    assert_all_pass(0..48, |seed| run_ambush(Ambush::KillThroughoutAnUpgrade, seed));
 }
 
 #[test]

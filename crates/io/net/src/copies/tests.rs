@@ -269,8 +269,8 @@ fn a_firewall_costs_only_the_copies_and_is_reported_while_it_stands() {
 }
 
 #[test]
-fn the_last_release_is_sent_no_datagram() {
-    let mut pair = Pair::new(2, Release::Last, true);
+fn release_0_5_0_is_sent_no_datagram() {
+    let mut pair = Pair::new(2, Release::BeforeLast, true);
     pair.send(&urgent(1, 10));
     pair.expect(&[urgent(1, 10)]);
     assert_eq!([pair.a.net.datagram_bytes().0, pair.b.net.datagram_bytes().0], [0, 0]);

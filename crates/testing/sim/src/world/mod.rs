@@ -3,8 +3,8 @@
 mod duplicates;
 mod effort;
 mod epochs;
-mod last_release;
 mod links;
+mod old_releases;
 mod relays;
 mod releases;
 mod store;
@@ -198,7 +198,7 @@ impl<'a> World<'a> {
     fn handle(&mut self, index: Index, event: Event) -> Result<(), Failure> {
         let now_us = self.now_us();
         let node = &mut self.nodes[index];
-        release::play(node.release());
+        release::play(node.release);
         match event {
             Event::Packet { from, session, packet } => {
                 self.check_is_readable(from, index, session, &packet)?;

@@ -6,7 +6,7 @@ use tidewater_types::release;
 use tidewater_types::seal::Rules;
 use tidewater_types::{NodeId, REPLICAS};
 
-use super::{Failure, World, last_release};
+use super::{Failure, World, old_releases};
 use crate::MS;
 use crate::network::{Packet, Session};
 use crate::node::{Index, Program};
@@ -24,7 +24,7 @@ impl World<'_> {
     }
 
     pub(super) fn shuts_out(&self, index: Index, peer: Index) -> bool {
-        self.nodes[index].required == Rules::NEWEST && !self.nodes[peer].runs_next
+        self.nodes[index].required > self.nodes[peer].release.newest_rules()
     }
 
     /// Whether their releases let `a`, which dials, link to `b`. One that is shut out may stop.
@@ -39,7 +39,7 @@ impl World<'_> {
         false
     }
 
-    /// The last release would close a link that brought it anything new. Once the upgrade is final, it is shut out anyway.
+    /// An old release would close a link that brought it anything new. Once the upgrade is final, it is shut out anyway.
     pub(super) fn check_is_readable(
         &mut self,
         from: Index,
@@ -49,14 +49,13 @@ impl World<'_> {
     ) -> Result<(), Failure> {
         match packet {
             Packet::Message(message)
-                if !self.nodes[to].runs_next
-                    && self.network.path(to, from).session == Some(session)
+                if self.network.path(to, from).session == Some(session)
                     && !self.is_finalized
-                    && !last_release::can_read(message) =>
+                    && !old_releases::can_read(self.nodes[to].release, message) =>
             {
                 let (from, to) = (self.nodes[from].id, self.nodes[to].id);
                 Err(format!(
-                    "{to} runs the last release, and cannot read what {from} sent: {:.300}",
+                    "{to} runs an old release, and cannot read what {from} sent: {:.300}",
                     format!("{message:?}")
                 ))
             }
@@ -67,7 +66,7 @@ impl World<'_> {
     /// Whether the node was right to stop with these words, as an old release. The operator then does as it says.
     pub(super) fn replace_if_too_old(&mut self, index: Index, words: &str) -> bool {
         let is_too_old =
-            self.is_finalized && !self.nodes[index].runs_next && words.contains("program is too old");
+            self.is_finalized && !self.nodes[index].runs_next() && words.contains("program is too old");
         if is_too_old {
             self.outbox.0.clear();
             self.replace_old_release(index);
@@ -86,15 +85,18 @@ impl World<'_> {
         }
     }
 
-    /// Asks every primary that runs, and gives the answer of the newest leader.
+    /// Asks every primary that runs for the next step to the newest rules, and gives the answer of the newest leader.
     pub fn finalize(&mut self, without: Replicas) -> Result<(), FinalizeError> {
         let (now_us, mut answer) = (self.now_us(), Err(FinalizeError::NotLeading));
         for node in self.nodes[..REPLICAS].iter_mut().filter(|it| it.paused_until_us <= now_us) {
             let now = node.now(now_us);
-            release::play(node.release());
+            release::play(node.release);
             if let Some(Program::Primary(primary)) = &mut node.program {
-                let its = primary.finalize(now.mono_us, Rules::NEWEST, without);
-                self.is_finalized |= its.is_ok();
+                let its = self.scenario.origin.steps().try_for_each(|rules| {
+                    primary.finalize(now.mono_us, rules, without)?;
+                    self.is_finalized |= rules > self.scenario.origin.release.newest_rules();
+                    Ok(())
+                });
                 answer = if node.id == NodeId::Primary(self.witness.proposing.leader) { its } else { answer };
             }
         }
