@@ -31,9 +31,11 @@ assert(data?.type === "outcome" && data.outcome.effect.type === "placed", JSON.s
 assert.deepEqual([data.outcome.effect.filled, data.outcome.details?.average_price], ["0.003", "50005"]);
 
 // A cancel-all stops the orders that it overtakes, since their keys are smaller.
+// Their connections are opened first, since on a busy machine that can take as long as a key lives.
+await Promise.all(Array.from({ length: 20 }, () => venue.POST("/v1/challenge")));
 const overtaken = Array.from({ length: 20 }, nextKey);
 await send({ type: "cancel_all" });
-for (const { data } of await Promise.all(overtaken.map(key => send(bid("0.001", "49000"), key)))) {
-  assert(data?.type === "outcome" && data.outcome.effect.type === "rejected", JSON.stringify(data));
+for (const { data, error } of await Promise.all(overtaken.map(key => send(bid("0.001", "49000"), key)))) {
+  assert(data?.type === "outcome" && data.outcome.effect.type === "rejected", JSON.stringify(data ?? error));
   assert.equal(data.outcome.effect.reason, "cancelled_first");
 }

@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 from patience import CA
-from venue import Counterparty, Link
+from venue import Counterparty, Link, prices_repeated
 
 os.environ.update(REQUESTS_CA_BUNDLE=CA, WEBSOCKET_CLIENT_CA_BUNDLE=CA, no_proxy="*")
 
@@ -30,6 +30,12 @@ def clear_of_the_hour() -> None:
     """Funding changes balances as each hour ends, and candles begin anew."""
     if (left_s := -time.time() % 3600) < 60:
         time.sleep(left_s + 1)
+
+
+@pytest.fixture(autouse=True)
+def markets_stay_priced() -> Iterator[None]:
+    with prices_repeated():
+        yield
 
 
 @pytest.fixture

@@ -1,12 +1,16 @@
 """Customers of the venue, made with its command line, and clients that are pointed at it."""
 
+import contextlib
 import csv
 import json
 import os
 import secrets
 import ssl
 import subprocess
+import threading
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import requests
@@ -19,13 +23,53 @@ from patience import CA, FOLDER, GATEWAYS, PATIENCE_S, settle
 GTC, ALO, IOC = ({"limit": {"tif": tif}} for tif in ("Gtc", "Alo", "Ioc"))
 
 
-def tidewater(*words: object) -> str:
+# Each market that the running test has priced, with the command that did it. Prices are posted one at a time.
+_last_prices: dict[object, tuple[object, ...]] = {}
+_pricing = threading.Lock()
+
+
+def _run(words: tuple[object, ...]) -> str:
     command = [os.environ["TIDEWATER"], *map(str, words)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 0, done
+    return done.stdout
+
+
+def tidewater(*words: object) -> str:
+    if words[:2] == ("operator", "price"):
+        with _pricing:
+            said, _last_prices[words[2]] = _run(words), words
+    else:
+        if words[:2] == ("operator", "delist"):
+            with _pricing:
+                _last_prices.pop(words[2], None)
+        said = _run(words)
     if words[0] != "keygen":
         settle()
-    return done.stdout
+    return said
+
+
+@contextlib.contextmanager
+def prices_repeated() -> Iterator[None]:
+    """Repeats each market's last price, as an oracle does. On a slow machine the market would otherwise go stale."""
+    is_over = threading.Event()
+
+    def repeat() -> None:
+        while not is_over.wait(5):
+            for market in list(_last_prices):
+                with _pricing:
+                    if market in _last_prices:
+                        _run(_last_prices[market])
+
+    with ThreadPoolExecutor() as pool:
+        repeating = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            is_over.set()
+            with _pricing:
+                _last_prices.clear()
+        repeating.result()
 
 
 def now_ms() -> int:

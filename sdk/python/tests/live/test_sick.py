@@ -63,13 +63,13 @@ async def proxy(folder: Path) -> AsyncIterator[Proxy]:
 
 @contextlib.asynccontextmanager
 async def bob(
-    folder: Path, proxy: Proxy, *, alone: bool, detour: str = ""
+    folder: Path, proxy: Proxy, *, alone: bool, detour: str = "", hang_s: float = 120
 ) -> AsyncIterator[tuple[tw.Client, tw.Sender]]:
     options = tw.Options.from_folder(folder)
     gateways = [proxy.address] if alone else [proxy.address, detour or options.gateways[5]]
     # So long that only the second gateway's progress can move the client.
     options = replace(options, gateways=gateways, preferred=2, silence_s=600, patience_s=60)
-    async with asyncio.timeout(120), tw.Client(options) as client:
+    async with asyncio.timeout(hang_s), tw.Client(options) as client:
         yield client, await client.login(tw.SigningKey.read(folder / "secrets" / "bob.key"))
 
 
@@ -126,7 +126,8 @@ async def test_an_order_that_arrives_after_its_own_deadline_does_not_run(folder:
 
 
 async def test_a_subscription_past_the_holders_limit_fails(folder: Path, proxy: Proxy) -> None:
-    async with bob(folder, proxy, alone=True) as (client, sender):
+    # It takes two thousand steps, each under the client's own patience.
+    async with bob(folder, proxy, alone=True, hang_s=1200) as (client, sender):
         start = await client.height()
         within = [await sender.watch_headers(start) for _ in range(1024)]
         # One that met the limit on queries takes its place only when it is read.
