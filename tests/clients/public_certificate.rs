@@ -14,7 +14,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::eventually;
+use crate::python::{python, succeeds};
 use crate::support::{Http, Venue};
+use crate::typescript::node;
 
 const NAME: &str = "trade.example.com";
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
@@ -104,4 +106,29 @@ async fn a_public_certificate_follows_its_files_whatever_their_dates() {
 
     [chain, key].iter().for_each(|file| fs::remove_file(file).unwrap());
     eventually("it is no longer shown", async || !is_shown().await).await;
+}
+
+/// The public certificate carries `localhost`, as does the venue's own.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sdks_that_trust_only_the_venue_log_in_by_a_name_that_has_a_public_certificate() {
+    const PYTHON: &str = r#"
+import asyncio, sys
+from tidewater import Client, Options, SigningKey
+async def main(folder, gateway):
+    async with Client(Options([gateway], f"{folder}/ca.pem", patience_s=60)) as client:
+        await client.login(SigningKey.read(f"{folder}/secrets/alice.key"))
+asyncio.run(main(*sys.argv[1:]))"#;
+    const TYPESCRIPT: &str = r#"
+import { Client } from "./src/index.ts";
+import { optionsFromFolder, readKey } from "./src/node.ts";
+const [folder, gateway] = process.argv.slice(1);
+const client = await Client.connect({ ...(await optionsFromFolder(folder)), gateways: [gateway], patienceMs: 60_000 });
+await client.login(await readKey(`${folder}/secrets/alice.key`));
+client.close();"#;
+    let venue = Venue::start().await;
+    renew(venue.cluster.file()).await;
+    let gateway = venue.cluster.file().gateways[0].http.to_string().replace("127.0.0.1", "localhost");
+    succeeds(python().args(["-c", PYTHON]).arg(venue.path()).arg(&gateway)).await;
+    let module = ["--import", "tsx", "--input-type=module", "--eval", TYPESCRIPT];
+    succeeds(node().args(module).arg(venue.path()).arg(&gateway)).await;
 }

@@ -25,7 +25,7 @@ pub fn installed(name: &str) -> PathBuf {
     folder
 }
 
-fn python() -> Command {
+pub fn python() -> Command {
     let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
     let mut python = Command::new(installed("sdk").join("bin/python"));
     python.arg("-B").env("PYTHONPATH", sdk.join("src")).current_dir(&sdk).kill_on_drop(true);

@@ -11,7 +11,7 @@ use tokio::process::Command;
 use crate::python::{makes_a_market, succeeds};
 use crate::support::Venue;
 
-fn node() -> Command {
+pub fn node() -> Command {
     let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/typescript");
     assert!(sdk.join("dist").exists(), "the TypeScript SDK is not built: run scripts/install-clients");
     let mut node = Command::new("node");

@@ -4,16 +4,13 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable
-from typing import NoReturn, cast
-
-from websockets.asyncio.client import connect
+from typing import NoReturn
 
 from . import _wire as wire
-from ._connection import Connection, LeaveGateway, Socket
-from ._dial import dial
+from ._connection import Connection, LeaveGateway
+from ._dial import open_socket
 from ._link import Link
 
-_MAX_REPLY_BYTES = 256 << 20
 _PINGS_PER_SILENCE = 4
 _LOGINS_IN_FLIGHT = 64
 _TURNS = 8
@@ -23,17 +20,7 @@ async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> 
     """Calls `ready` once the first senders are logged in. The exception says why the connection ended."""
     began_s = time.monotonic()
     async with _timeout_while_running(link.options.silence_s):
-        socket = await connect(
-            f"wss://{gateway}/v1/ws?batch=true",
-            sock=await dial(gateway),
-            ssl=link.tls,
-            proxy=None,
-            compression=None,
-            ping_interval=None,
-            open_timeout=None,
-            max_size=_MAX_REPLY_BYTES,
-            create_connection=Socket,
-        )
+        socket = await open_socket(gateway, link.tls, link.options.ca_file is not None)
     try:
         async with _timeout_while_running(link.options.silence_s):
             hello = wire.decode(await socket.recv())[0]
@@ -42,7 +29,7 @@ async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> 
         if link.has_one_address and link.first and link.first.gateway == hello.gateway:
             raise LeaveGateway("it led to the same gateway again")
         link.clock.observe(hello.height, hello.time_ms, time.monotonic() - began_s)
-        await _serve(link, Connection(cast(Socket, socket), hello), ready)
+        await _serve(link, Connection(socket, hello), ready)
     finally:
         # A closing handshake would wait for a gateway that may be frozen.
         socket.transport.abort()
