@@ -34,6 +34,26 @@ go. But four cases needed code, and the new file is longer than the old.
   of the chain's first order follows. In this one case another client can still see the key as run a commit too early.
 - **Over 200 names.** The others go first, under keys of their own.
 
+## The venue answers for the chain
+
+The translation was wrong twice: [two clients got different answers](bugs/clients/chains-cancel-had-two-fates.md), and [a count hid an agent's order](bugs/clients/cancel-many-left-an-agents-order.md).
+Rules 7 replace it. These options were compared by what they promise, too.
+
+| option | verdict |
+|---|---|
+| Plain cancels of the earlier orders, and the caller's key last | One answer under any rules. But a replace in flight, which is the common case, would be cancelled one commit later |
+| A new action that the SDKs send | They would have to know the rules first. A gateway of 0.6.0 closes a binary connection on an action that it does not know |
+| A `CancelMany` with a divider, which the engine reads | No client needs the rules. But its fingerprint must be that of the caller's action, and a fingerprint that depends on the rules reaches the gateway, the archive and the checker |
+| **The same, which the gateway turns into a new action once the rules allow** | Chosen. Old gateways and engines pass over the divider, and a fingerprint is still a function of the action alone |
+
+`CancelChains` has the outcome and the fingerprint of what the caller asked for. So any client's plain retry gets the first outcome, with no help from an SDK. It names the link's sender, so a supervisor's is not `Ambiguous`.
+
+The shared fingerprint has a price that I first missed. Another client's plain copy can run first, and the chain's cancel is then a duplicate that has ended nothing earlier. So a client that
+knows of earlier orders repeats the cancel under a new key unless its own copy ran.
+
+The SDKs no longer translate under any rules. Before `finalize` a `Cancel` of a chain is told `Swept`, which the manual has always allowed. The repeat after `KeyReused`, and the plain cancel of a
+root, stay for such venues.
+
 ## What no client can mend
 
 If a program dies before its cancel has left, the next one does not know the chain. It must cancel by label, or all.

@@ -41,10 +41,10 @@ async fn another_client_is_told_of_the_whole_cancel_and_can_send_it_again() {
         let (market, size) = (is_placed.then_some(MarketId(0)), Size(is_placed.into()));
         assert_eq!(outcome.effect, Effect::Cancelled { market, size });
 
-        assert_eq!(other.resubmit(key, action).await.await.unwrap().height, outcome.height);
+        assert_eq!(other.resubmit(key, action).await.await, Ok(outcome));
         let again = format!("cancel {} --key {}", json::Key(order).0, json::Key(key).0);
         assert_says(crate::cli::run(venue.path(), &again, 0), &format!("block {}", outcome.height));
-        assert!(matches!(other.fate(key).await, Ok(Fate::Ran { .. })));
+        assert!(matches!(other.fate(key).await, Ok(Fate::Ran { outcome: it, .. }) if it == outcome));
         assert_eq!(other.open_orders(ALICE).await.unwrap(), []);
     }
 
@@ -104,4 +104,22 @@ async fn another_client_is_never_told_that_an_agents_placed_link_did_not_run() {
     let (key, outcome) = (cancel.key(), cancel.await.unwrap());
     let other = venue.login("alice", 3).await;
     assert_eq!(other.resubmit(key, Action::Cancel { order }).await.await, Ok(outcome));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancel_many_that_sweeps_another_order_still_ends_the_agents_order_in_its_chain() {
+    let venue = Venue::start().await;
+    let (owner, agent) = (venue.login("alice", 0).await, venue.login("agent", 0).await);
+    let old = agents_order(&owner, &agent).await;
+    let empty = tidewater_types::Order { size: Size(0), ..*bid().order().unwrap() };
+    let (link, other) =
+        (owner.submit(Action::Replace { old, order: empty }).await, owner.submit(bid()).await);
+    let orders = [link.key(), other.key()].map(|key| OrderRef { sender: owner.id(), key }).to_vec();
+    assert!(matches!((link.await, other.await), (Err(Failure::Refused(_)), Ok(_))));
+    let action = Action::CancelMany { orders };
+    let cancel = owner.submit(action.clone()).await;
+    let (key, outcome) = (cancel.key(), cancel.await.unwrap());
+    assert_eq!(outcome.effect, Effect::Swept { orders: 2 });
+    assert_eq!(owner.open_orders(ALICE).await.unwrap(), []);
+    assert_eq!(venue.login("alice", 3).await.resubmit(key, action).await.await, Ok(outcome));
 }

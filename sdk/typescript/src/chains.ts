@@ -7,7 +7,7 @@
  */
 
 import { cancelled, type Placement, replaced } from "./actions.js";
-import type { ActionCancel, ActionCancelMany, Key, OrderName, Outcome } from "./api.js";
+import type { ActionCancel, ActionCancelMany, Key, OrderName } from "./api.js";
 import { Failure, FateUnknown, KeyReused } from "./errors.js";
 import { isKnownEffect } from "./later.js";
 import type { Settled } from "./pending.js";
@@ -17,13 +17,10 @@ import { Signal } from "./waiting.js";
 const MOST_KEPT = 1 << 16;
 
 export class ChainLink {
-  /** Set if only its fills can make it smaller. */
-  readonly account: number | undefined;
   readonly predecessor: Key | undefined;
   readonly isStop: boolean;
   /** How many of its key have no fate yet. */
   submissions = 0;
-  outcome: Outcome | undefined;
   isPlaced = false;
   mayRest = false;
   successors: ChainLink[] = [];
@@ -40,7 +37,6 @@ export class ChainLink {
     /** Its key may have been sent before this client had it. */
     readonly isResent: boolean,
   ) {
-    this.account = action.order.reduce_only ? undefined : action.order.account;
     this.predecessor = replaced(action);
     this.isStop = Boolean(action.order.trigger);
   }
@@ -71,7 +67,6 @@ interface Failed {
 /** A link that a cancel names, and that has earlier orders. */
 interface Named {
   readonly link: ChainLink;
-  readonly mayBeLive: boolean;
   /** The order that the canceller's own chain began with, whose sender is not known. */
   readonly root: Key | undefined;
 }
@@ -119,7 +114,6 @@ export class Chains {
     if (fate instanceof Failure) {
       link.mayRest ||= fate instanceof FateUnknown || fate instanceof KeyReused;
     } else if (fate) {
-      link.outcome = fate;
       link.isPlaced ||= fate.effect.type === (link.isStop ? "done" : "placed");
       link.mayRest ||= !isKnownEffect(fate.effect);
     }
@@ -158,9 +152,8 @@ export class Chains {
       // A plain cancel does not say whose order it is.
       const sender = action.type === "cancel" ? named.sender : name.sender;
       for (const key of before) earlier.orders.push({ sender: this.#link(key)?.sender ?? sender, key });
-      if (sender !== name.sender) earlier.orders.push({ sender, key: name.key });
       const root = sender === canceller ? before.find((key) => !this.#link(key)) : undefined;
-      earlier.links.push({ link: named, mayBeLive: this.#mayBeLive(name.key), root });
+      earlier.links.push({ link: named, root });
     }
     return earlier;
   }

@@ -29,6 +29,8 @@ export class Clock {
   #height = 0;
   /** The venue's time less `now` lies between these. */
   #bounds: [number, number] | undefined;
+  /** The local clock less `now`, at the last reading. */
+  #localLeadMs = Infinity;
   #keyMs = -Infinity;
   /** The last key, but for its final seven digits, which count. The five before those number a run of keys. */
   #stem = "";
@@ -41,6 +43,7 @@ export class Clock {
   observe(height: number, timeMs: number, roundTripMs: number): void {
     if (height <= this.#height) return;
     this.#height = height;
+    this.#localLeadMs = Date.now() - now();
     const least = timeMs - now();
     const most = least + roundTripMs;
     const [low, high] = this.#bounds ?? [least, most];
@@ -49,6 +52,11 @@ export class Clock {
 
   get isSet(): boolean {
     return this.#bounds !== undefined;
+  }
+
+  /** The local clock was set forward, or this machine has slept and the bounds are behind. Only a gateway knows which. */
+  get hasLeapt(): boolean {
+    return Date.now() - now() > this.#localLeadMs + KEY_LIFETIME_MS / 2;
   }
 
   /** The local clock, moved as little as the bounds allow. */

@@ -8,8 +8,8 @@
  * `finalize` there is only the sender's plain switch. A client that has armed that renews both until its own is
  * confirmed, and then disarms the plain one.
  *
- * The only way to disarm it before `finalize` disarms every client's switch afterwards. So that form is sent only
- * when the venue has just said that it is not finalized.
+ * The only message that disarms it before `finalize` disarms every client's switch afterwards, and no gateway can
+ * say that `finalize` has not just run. So until then the client sets the plain switch to a time that never comes.
  */
 
 import type { ActionDeadMan, Key, Outcome, Problem } from "./api.js";
@@ -24,6 +24,7 @@ import { Backoff, now, Signal } from "./waiting.js";
 const RENEWALS_PER_TIMEOUT = 4;
 const ASK_EVERY_MS = 5000;
 const PLAIN = 0;
+const NEVER_MS = Date.UTC(9999, 0);
 const TOO_MANY: Problem = {
   code: "invalid",
   message: "64 other clients of this key have a dead-man switch. Disarm them, or wait until they fire",
@@ -91,7 +92,7 @@ export class Armed {
   async disarm(): Promise<Outcome> {
     const key = await this.#keyFromBeforeFinalize();
     const send = (client?: number) =>
-      new Tracker(this.origin, deadMan(null, client), { key }).pending.outcome();
+      new Tracker(this.origin, deadMan(key ? NEVER_MS : null, client), { key }).pending.outcome();
     if (key === undefined && !this.plain) return send(this.number);
     const [outcome] = await (key
       ? Promise.all([send()])
@@ -100,7 +101,7 @@ export class Armed {
     return outcome;
   }
 
-  /** None if the venue is finalized. If `finalize` follows the answer, the key is older than every client's switch. */
+  /** None if the venue is finalized. If `finalize` follows the answer, the key spares a switch that is set meanwhile. */
   async #keyFromBeforeFinalize(): Promise<Key | undefined> {
     const { link } = this.origin;
     for (const [until, backoff] = [link.patience, new Backoff()]; !this.isFinalized;) {

@@ -3,7 +3,7 @@
 import type { ReplyLoggedIn } from "./api.js";
 import { Clock } from "./clock.js";
 import type { Connection } from "./connection.js";
-import { LoginFailed, Unreachable } from "./errors.js";
+import { describe, LoginFailed, Unreachable } from "./errors.js";
 import type { Settings } from "./options.js";
 import { Pair } from "./pair.js";
 import { Resting } from "./resting.js";
@@ -20,6 +20,7 @@ const LONGEST_DETOUR_MS = 2000;
 // login, so the others are tried only once in this time.
 const SEARCH_ROUND_MS = 60_000;
 const NOT_REGISTERED = "this public key is not registered";
+export const UNSIGNED = "the signer has failed, so this sender is not logged in";
 
 export class Link {
   /** It may still lead to several gateways, through a load balancer or through DNS. */
@@ -30,6 +31,8 @@ export class Link {
   readonly resting = new Resting();
   /** Every connection logs these in. */
   readonly signers = new Map<number, Signer>();
+  /** Why a sender's signer failed, if it did when it was last asked. */
+  readonly unsigned = new Map<number, string>();
   /** The connections have changed, or who is to be logged in on them. */
   readonly changed = new Signal();
   told = new Told();
@@ -122,26 +125,43 @@ export class Link {
     }
     if (reply.type === "login_failed") throw new LoginFailed(reply.reason);
     // A gateway that greeted us before its first block could not tell the time. By a login it can.
-    if (!this.clock.isSet) {
-      const [asked, askedAt] = [await this.connection(until), now()];
-      const pong = await asked.ping(until);
-      if (pong) this.clock.observe(pong.height, pong.time_ms, now() - askedAt);
-    }
+    if (!this.clock.isSet) await this.#askTheTime(until);
     this.signers.set(reply.sender, signer);
+    this.unsigned.delete(reply.sender);
     this.#numbers.add(reply.sender);
     this.changed.notify();
     return reply;
   }
 
-  /** Returns why this gateway would not have the sender, if so. */
+  async #askTheTime(until: number): Promise<void> {
+    const [asked, askedAt] = [await this.connection(until), now()];
+    const pong = await asked.ping(until);
+    if (pong) this.clock.observe(pong.height, pong.time_ms, now() - askedAt);
+  }
+
+  /** Waits for the first reading of the venue's clock since the local one has leapt. */
+  async outlastLeap(until: number): Promise<void> {
+    for (const backoff = new Backoff(); ; await this.sleep(backoff.nextMs(), until)) {
+      await this.#askTheTime(until);
+      if (!this.clock.hasLeapt) return;
+    }
+  }
+
+  /** Returns why this gateway would not have the sender, or `UNSIGNED`, if so. */
   async logInAgain(connection: Connection, sender: number): Promise<string | undefined> {
     const signer = this.signers.get(sender);
     if (!signer || connection.senders.has(sender)) return undefined;
-    const reply = await connection.login(signer).catch(() => ({ type: "unsigned" }) as const);
+    let reply;
+    try {
+      reply = await connection.login(signer);
+    } catch (error) {
+      this.unsigned.set(sender, `${UNSIGNED}: ${describe(error)}`);
+      return UNSIGNED;
+    }
+    this.unsigned.delete(sender);
     if (!reply || (reply.type === "logged_in" && reply.sender === sender)) return undefined;
     if (reply.type === "login_failed" && reply.reason !== NOT_REGISTERED) return reply.reason;
-    // It was replaced or retired, it no longer signs, or a restore took its number. That must not keep the
-    // others out.
+    // It was replaced or retired, or a restore took its number. That must not keep the others out.
     if (this.signers.get(sender) === signer) this.signers.delete(sender);
     if (reply.type !== "logged_in" || !this.#numbers.has(reply.sender)) return undefined;
     // On this connection, the sender that had that number would now act as this key.

@@ -4,7 +4,7 @@ import { ChainCancel } from "./chain-cancel.js";
 import { type Chains, endHolds } from "./chains.js";
 import { canonical, KEY_LIFETIME_MS } from "./clock.js";
 import { Armed, Switch } from "./disconnect.js";
-import { describe, FateUnknown, Refused, Unreachable } from "./errors.js";
+import { describe, FateUnknown, Refused, Unreachable, untold } from "./errors.js";
 import type { Link } from "./link.js";
 import { effectOf, type Pending, Progress, type Settled } from "./pending.js";
 import { Reader } from "./reader.js";
@@ -126,7 +126,7 @@ export class Sender extends Reader {
     call.hasWaited ||= window.isFull;
     if (call.hasWaited && !isNeverTooLate(action) && now() >= this.#lastChance(how))
       return this.#refuse(action, how);
-    if (window.isFull) return this.#wait(snapshot(action), how);
+    if (window.isFull || this.#needsTheTime(action, how)) return this.#wait(snapshot(action), how);
     void window.acquire();
     return this.#send(action, how);
   }
@@ -135,6 +135,10 @@ export class Sender extends Reader {
     const [{ chains }, { key, window }] = [this.#origin, how];
     if (isNeverTooLate(action)) {
       await window.acquire();
+      if (this.#needsTheTime(action, how)) {
+        await this.link.outlastLeap(how.calledAt + this.link.settings.patienceMs).catch(untold);
+        how.key = this.link.clock.freshKey();
+      }
       return this.#send(action, how);
     }
     // A caller that chose the key can cancel it while it waits.
@@ -145,6 +149,11 @@ export class Sender extends Reader {
     } finally {
       if (isNamed) chains.settle(key, undefined);
     }
+  }
+
+  /** After a sleep, its key may have expired before it was made. */
+  #needsTheTime(action: Action, { isResent }: Submission): boolean {
+    return !isResent && this.link.clock.hasLeapt && isNeverTooLate(action);
   }
 
   #lastChance({ calledAt }: Submission): number {

@@ -3,10 +3,10 @@
 import type { Reply, ReplyHello } from "./api.js";
 import { Connection } from "./connection.js";
 import { describe } from "./errors.js";
-import type { Link } from "./link.js";
+import { type Link, UNSIGNED } from "./link.js";
 import { socketUrl } from "./options.js";
 import type { Socket } from "./socket.js";
-import { now, type Timer } from "./waiting.js";
+import { Backoff, now, type Timer, within } from "./waiting.js";
 
 const PROTOCOL_VERSION = 1;
 const TURNS_PER_SILENCE = 8;
@@ -95,19 +95,31 @@ export class Session {
 
   async #keepLoggedIn(connection: Connection, hello: ReplyHello): Promise<void> {
     const link = this.#link;
+    // A signer that fails or is slow holds up no other sender. It is asked again once they have had their turns.
+    const [setAside, backoff] = [new Set<number>(), new Backoff()];
+    const logIn = async (sender: number): Promise<void> => {
+      const login = link.logInAgain(connection, sender).then((refusal) => {
+        if (refusal && refusal !== UNSIGNED) this.#end(`login failed: ${refusal}`);
+        if (connection.senders.has(sender) && setAside.has(sender)) link.changed.notify();
+      });
+      await within(now() + link.settings.silenceMs, login);
+      if (!connection.senders.has(sender) && link.signers.has(sender)) setAside.add(sender);
+    };
+    const missing = () =>
+      [...link.signers.keys()].filter((it) => !connection.senders.has(it) && !setAside.has(it));
     for (let isReady = false; ; isReady = true) {
-      const missing = [...link.signers.keys()].filter((sender) => !connection.senders.has(sender));
-      const logins = missing.slice(0, LOGINS_IN_FLIGHT).map((sender) => link.logInAgain(connection, sender));
-      const refusal = (await Promise.all(logins)).find(Boolean);
-      if (refusal) this.#end(`login failed: ${refusal}`);
+      const next = missing().slice(0, LOGINS_IN_FLIGHT);
+      await Promise.all(next.map(logIn));
       if (this.#isOver) return;
       // Thousands of logins take seconds, which no cancel may wait for.
       if (!isReady) {
         clearInterval(this.#watch);
         this.#events.ready(connection, hello);
       }
-      if (missing.length > 0) link.changed.notify();
-      else if ([...link.signers.keys()].every((it) => connection.senders.has(it))) await link.changed.wait();
+      if (next.some((it) => !setAside.has(it))) link.changed.notify();
+      if (missing().length > 0) continue;
+      await link.changed.wait(setAside.size > 0 ? now() + backoff.nextMs() : Infinity);
+      setAside.clear();
     }
   }
 }

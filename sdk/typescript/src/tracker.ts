@@ -79,6 +79,8 @@ export class Tracker implements Message {
   retryUntil: number;
   /** What a resent key did, if that had to be asked. */
   lookedUp: FateRan | undefined;
+  /** Otherwise its outcome may be that of another client's copy. */
+  ranOwnCopy = false;
 
   readonly #origin: Origin;
   readonly #link: Link;
@@ -153,6 +155,7 @@ export class Tracker implements Message {
     const verdict = verdictOf(reply);
     if (verdict.type === "outcome" && !lacksDetails(verdict.outcome, verdict.duplicate)) {
       this.#link.hear(connection, verdict.outcome.height);
+      this.ranOwnCopy = !verdict.duplicate;
       this.#report(verdict.outcome);
     } else {
       // By then the keeper has heard of a lost connection too.
@@ -201,6 +204,7 @@ export class Tracker implements Message {
     ) {
       const [connection, verdict] = [copy[0], verdictOf(copy[1])];
       if (verdict.type === "outcome") link.hear(connection, verdict.outcome.height);
+      this.ranOwnCopy = verdict.type === "outcome" && !verdict.duplicate;
       const fate = this.#fateOf(verdict);
       if (fate) {
         this.#leaveDoubtedFor(connection);
@@ -301,6 +305,8 @@ export class Tracker implements Message {
 
   /** No more is sent. The venue's answer is final at the latest once the key's deadline has passed. */
   async #conclude(): Promise<Settled | undefined> {
+    const unsigned = this.#lastRefusal === NEVER_SENT && this.#link.unsigned.get(this.sender);
+    if (unsigned) this.#lastRefusal = { ...NEVER_SENT, message: unsigned };
     if (!this.#isInDoubt) return new Refused(this.#key, this.#lastRefusal);
     if (this.#how.worthMs !== undefined) return undefined;
     this.#showDoubt();

@@ -5,10 +5,11 @@
 
 use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, Outcome, SenderId};
+use tidewater_types::{Action, Effect, Entry, Key, Outcome, SenderId};
 use tokio::sync::watch;
 
 use crate::Failure;
@@ -27,9 +28,7 @@ pub struct Chains {
 /// What a cancel of a link needs to know of it.
 pub struct Facts {
     pub sender: SenderId,
-    /// Set if only its fills can make it smaller.
-    pub account: Option<AccountId>,
-    pub outcome: OnceLock<Outcome>,
+    is_placed: AtomicBool,
 }
 
 struct Link {
@@ -83,7 +82,7 @@ impl<'a> Announced<'a> {
 
 impl Drop for Announced<'_> {
     fn drop(&mut self) {
-        lock(self.0).settle(self.1, Placed::No, None);
+        lock(self.0).settle(self.1, Placed::No);
     }
 }
 
@@ -114,7 +113,6 @@ pub struct Earlier {
 
 pub struct Named {
     pub facts: Arc<Facts>,
-    pub may_be_live: bool,
     /// The order that the canceller's own chain began with, whose sender is not known.
     root: Option<Key>,
 }
@@ -127,10 +125,7 @@ impl Earlier {
 
     /// The orders that may be an agent's, unless their chain is known to have replaced them.
     pub fn maybe_agents(&self) -> impl Iterator<Item = Key> {
-        let is_placed = |it: &Named| {
-            matches!(it.facts.outcome.get(), Some(Outcome { effect: Effect::Placed { .. }, .. }))
-        };
-        self.links.iter().filter(move |it| !is_placed(it)).filter_map(|it| it.root)
+        self.links.iter().filter(|it| !it.facts.is_placed.load(Relaxed)).filter_map(|it| it.root)
     }
 }
 
@@ -202,8 +197,7 @@ impl Chains {
         let before = predecessor.and_then(|old| self.unsettled.get(&old)).map(|link| link.stage.subscribe());
         let link = self.unsettled.entry(key).or_insert_with(|| {
             let stage = watch::Sender::new(if before.is_some() { Stage::Waiting } else { Stage::Free });
-            let account = action.order().filter(|it| !it.reduce_only).map(|it| it.account);
-            let facts = Arc::new(Facts { sender, account, outcome: OnceLock::new() });
+            let facts = Arc::new(Facts { sender, is_placed: false.into() });
             Link { facts, predecessor, is_resent, stage, submissions: 0, placed: Placed::No }
         });
         link.submissions += 1;
@@ -212,10 +206,10 @@ impl Chains {
     }
 
     /// One submission of `key` has its fate.
-    pub fn settle(&mut self, key: Key, placed: Placed, outcome: Option<Outcome>) {
+    pub fn settle(&mut self, key: Key, placed: Placed) {
         let Occupied(mut entry) = self.unsettled.entry(key) else { return };
         let link = entry.get_mut();
-        _ = outcome.map(|it| link.facts.outcome.set(it));
+        link.facts.is_placed.fetch_or(placed == Placed::Yes, Relaxed);
         (link.submissions, link.placed) = (link.submissions - 1, link.placed.max(placed));
         if link.submissions > 0 {
             return;
@@ -280,9 +274,8 @@ impl Chains {
             let sender = if matches!(action, Action::Cancel { .. }) { facts.sender } else { name.sender };
             let sender_of = |key: &Key| self.facts(key).map_or(sender, |it| it.sender);
             earlier.orders.extend(before.iter().map(|&key| OrderRef { sender: sender_of(&key), key }));
-            earlier.orders.extend((sender != name.sender).then_some(OrderRef { sender, key }));
             let root = before.into_iter().find(|it| sender == *canceller && self.facts(it).is_none());
-            earlier.links.push(Named { facts: facts.clone(), may_be_live: self.may_be_live(&key), root });
+            earlier.links.push(Named { facts: facts.clone(), root });
         }
         earlier
     }

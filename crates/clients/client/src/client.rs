@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::chains::Chains;
+use crate::connection::Connection;
 use crate::disconnect::Switch;
 use crate::finalized::Finalized;
 use crate::keeper::Keeper;
@@ -89,9 +90,8 @@ impl Client {
                 let Some(result) = connection.login(&key).await else { continue };
                 let identity = result.map_err(Error::Login)?;
                 // A gateway that greeted us before its first block could not tell the time. By a login it can.
-                let (asked, has_time) = (Instant::now(), lock(&self.link.clock).is_set());
-                if !has_time && let Some((height, time)) = connection.ping().await {
-                    lock(&self.link.clock).observe(height, time, asked.elapsed());
+                if !lock(&self.link.clock).is_set() {
+                    self.ask_the_time(&connection).await;
                 }
                 return Ok(identity);
             }
@@ -103,6 +103,25 @@ impl Client {
             }
         });
         Ok(Sender::new(self.clone(), identity, self.shared.switch_of(identity.sender)))
+    }
+
+    async fn ask_the_time(&self, connection: &Connection) {
+        let asked = Instant::now();
+        if let Some((height, time)) = connection.ping().await {
+            lock(&self.link.clock).observe(height, time, asked.elapsed());
+        }
+    }
+
+    /// Waits for the first reading of the venue's clock since the local one has leapt.
+    pub(crate) async fn outlast_leap(&self) {
+        let mut backoff = Backoff::new();
+        loop {
+            self.ask_the_time(&*self.link.connection(None).await).await;
+            if !lock(&self.link.clock).has_leapt() {
+                return;
+            }
+            backoff.wait().await;
+        }
     }
 
     /// Asks for public data, and follows it, with no login. The venue refuses its messages.

@@ -24,6 +24,7 @@ struct Reading {
     height: Height,
     bounds: (UnixMillis, UnixMillis),
     taken: Instant,
+    local: UnixMillis,
 }
 
 fn local_ms() -> UnixMillis {
@@ -38,12 +39,18 @@ impl Clock {
             let latest = time.saturating_add(round_trip.as_millis() as u64);
             let (low, high) = self.bounds().unwrap_or((time, latest));
             let bounds = (low.clamp(time, latest), high.clamp(time, latest));
-            self.reading = Some(Reading { height, bounds, taken: Instant::now() });
+            self.reading = Some(Reading { height, bounds, taken: Instant::now(), local: local_ms() });
         }
     }
 
     pub fn is_set(&self) -> bool {
         self.reading.is_some()
+    }
+
+    /// The local clock was set forward, or this machine has slept and the bounds are behind. Only a gateway knows which.
+    pub fn has_leapt(&self) -> bool {
+        let expected = |it: &Reading| it.local + it.taken.elapsed().as_millis() as u64;
+        self.reading.as_ref().is_some_and(|it| local_ms() > expected(it) + KEY_LIFETIME_MS / 2)
     }
 
     fn bounds(&self) -> Option<(UnixMillis, UnixMillis)> {
@@ -96,6 +103,18 @@ mod tests {
             assert!((venue..=latest).contains(&now), "{ahead_ms}");
             assert!((venue - TOLERANCE_MS..=latest + TOLERANCE_MS).contains(&key.created()), "{ahead_ms}");
         }
+    }
+
+    #[test]
+    fn a_sleep_is_noticed_until_a_gateway_has_told_the_time() {
+        let mut clock = Clock::default();
+        clock.observe(Height(1), local_ms() - 15_000, Duration::ZERO);
+        assert!(!clock.has_leapt());
+        clock.reading.as_mut().unwrap().local -= 15_000;
+        assert!(clock.has_leapt());
+        let venue = local_ms();
+        clock.observe(Height(2), venue, Duration::ZERO);
+        assert!(!clock.has_leapt() && clock.fresh_key().created() >= venue);
     }
 
     #[test]

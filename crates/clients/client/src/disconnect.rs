@@ -7,8 +7,8 @@
 //! there is only the sender's plain switch. A client that has armed that renews both until its own is confirmed, and then
 //! disarms the plain one.
 //!
-//! The only way to disarm it before `finalize` disarms every client's switch afterwards. So that form is sent only when the
-//! venue has just said that it is not finalized.
+//! The only message that disarms it before `finalize` disarms every client's switch afterwards, and no gateway can say that
+//! `finalize` has not just run. So until then the client sets the plain switch to a time that never comes.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -35,6 +35,8 @@ const MOST_TIMEOUT: Duration = Duration::from_secs(86_400);
 const RENEWALS_PER_TIMEOUT: u32 = 4;
 /// The number of the plain switch.
 const PLAIN: u32 = 0;
+/// The start of the year 9999.
+const NEVER: UnixMillis = 253_370_764_800_000;
 const NOT_SAID: &str =
     "the venue did not say whether it keeps a switch for each client, so nothing was disarmed. Try again";
 
@@ -147,7 +149,7 @@ impl Sender {
         _ = self.switch.covers.send_replace(Ok(UnixMillis::MAX));
         let Armed { plain, own } = &*self.switch.armed;
         if let Some(key) = self.key_from_before_finalize().await.map_err(Failure::Refused)? {
-            let fate = self.submit_under(key, Action::DeadMan { at: None }).await.await;
+            let fate = self.submit_under(key, Action::DeadMan { at: Some(NEVER) }).await.await;
             return fate.inspect(|_| plain.store(false, Relaxed));
         }
         let disarm = |client| self.execute(ClientSwitch { client, at: None }.into());
@@ -163,7 +165,7 @@ impl Sender {
         plain.and(own)
     }
 
-    /// `None` if the venue is finalized. If `finalize` follows the answer, the key is older than every client's switch, and spares them.
+    /// `None` if the venue is finalized. If `finalize` follows the answer, the key spares a switch that is set meanwhile.
     async fn key_from_before_finalize(&self) -> Result<Option<Key>, Refusal> {
         let asking = async {
             let mut backoff = Backoff::new();
@@ -250,7 +252,7 @@ impl Sender {
                             Step::ArmOwn => ClientSwitch { client: self.client().shared.number, at: Some(at) }.into(),
                             Step::DisarmPlain => ClientSwitch { client: PLAIN, at: None }.into(),
                         };
-                        for tracker in self.send_renewal(key, action, is_late) {
+                        for mut tracker in self.send_renewal(key, action, is_late) {
                             in_flight.push(async move { (number, step, at, time::timeout(timeout, tracker.settle()).await) });
                         }
                     }

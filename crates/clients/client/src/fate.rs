@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewater_types::client::{MAX_REQUEST_BYTES, Verdict};
 use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
+use tidewater_types::seal::Rules;
 use tidewater_types::{Entry, Fate, Outcome, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -45,6 +46,8 @@ pub struct Tracker {
     doubted: Option<(Arc<Connection>, Instant)>,
     /// Whether some copy may have entered a batch.
     in_doubt: bool,
+    /// Otherwise its outcome may be that of another client's copy.
+    pub ran_own_copy: bool,
     last_refusal: Refusal,
     in_flight: Option<Copy>,
     /// The copy at the second gateway, and the way by which the keeper hands it over.
@@ -65,6 +68,7 @@ impl Tracker {
             turn,
             awaits_switch: false,
             doubted: None,
+            ran_own_copy: false,
             last_refusal: Refusal::Unavailable,
             in_flight: None,
             extra: None,
@@ -106,15 +110,15 @@ impl Tracker {
     }
 
     /// Sends no copy. A key that may have been sent before is still looked up.
-    pub fn withhold(self, why: Refusal) -> Self {
-        Self { last_refusal: why, retry_until: Instant::now(), turn: None, ..self }
+    pub fn withhold(&mut self, why: Refusal) {
+        (self.last_refusal, self.retry_until, self.turn) = (why, Instant::now(), None);
     }
 
-    pub async fn settle(mut self) -> Result<Explained, Failure> {
+    pub async fn settle(&mut self) -> Result<Explained, Failure> {
         if self.awaits_switch
             && let Err(why) = Box::pin(self.sender.covered(Some(self.entry.key), self.retry_until)).await
         {
-            self = self.withhold(why);
+            self.withhold(why);
         }
         if let Some(turn) = self.turn.take()
             && timeout_at(self.retry_until, turn.wait(&self.sender.client().shared.chains)).await.is_err()
@@ -131,7 +135,8 @@ impl Tracker {
             };
             not_before = Instant::now() + backoff.next_wait();
             match verdict {
-                Verdict::Outcome { outcome, .. } => {
+                Verdict::Outcome { outcome, duplicate } => {
+                    self.ran_own_copy = !duplicate;
                     self.sender.client().link.ran(&self.entry, outcome.effect, copy.sent.elapsed());
                     lock(&self.sender.client().link.told).note(&copy.connection, outcome.height);
                     self.leave_doubted_for(&copy.connection);
@@ -161,7 +166,7 @@ impl Tracker {
             }
         }
         if !self.in_doubt {
-            return Err(Failure::Refused(self.last_refusal));
+            return Err(Failure::Refused(self.last_refusal.clone()));
         }
         let give_up = self.deadline.max(Instant::now()) + self.sender.client().link.options.patience;
         timeout_at(give_up, self.look_up()).await.unwrap_or(Err(Failure::Unknown)).map(|it| (it, Vec::new()))
@@ -265,11 +270,12 @@ impl Tracker {
 
     /// Asks until the answer is final, which it is at the latest once the deadline has passed.
     async fn look_up(&self) -> Result<Outcome, Failure> {
-        let mut backoff = Backoff::new();
+        let (mut backoff, mut resolved) = (Backoff::new(), self.entry.action.clone());
+        resolved.resolve_chains(Rules::NEWEST);
         loop {
             match self.sender.fate(self.entry.key).await {
                 Ok(Fate::Ran { content, .. } | Fate::Committed { content })
-                    if content != self.entry.action.fingerprint() =>
+                    if ![self.entry.action.fingerprint(), resolved.fingerprint()].contains(&content) =>
                 {
                     return Err(Failure::KeyReused);
                 }

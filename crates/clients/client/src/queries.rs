@@ -31,7 +31,7 @@ macro_rules! ask {
 pub(crate) use ask;
 
 impl Sender {
-    /// What the venue knows of one of this sender's keys. The cancel of a chain shows as the `CancelMany` that was sent.
+    /// What the venue knows of one of this sender's keys.
     pub async fn fate(&self, key: Key) -> Result<Fate, Error> {
         ask!(self, Query::Fate { key }, Answer::Fate(fate) => fate)
     }

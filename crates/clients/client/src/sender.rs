@@ -10,7 +10,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::call::{Call, is_never_too_late};
 use crate::chain_cancel::cancel_chains;
@@ -111,8 +111,16 @@ impl Sender {
         let window = &shared.windows[action.class().map_or(Class::ALL.len(), |class| class as usize)];
         let limit = (!is_never_too_late(&action)).then_some(self.client.link.options.retry_for);
         let room = call.room(window, limit).await;
-        if limit.is_none() && origin == Origin::Client && call.has_old_keys() {
-            key = self.client.fresh_key();
+        if limit.is_none() && origin == Origin::Client {
+            // After a sleep, its key may have expired before it was made.
+            let has_leapt = lock(&self.client.link.clock).has_leapt();
+            if has_leapt {
+                let until = call.at + self.client.link.options.patience;
+                _ = Box::pin(timeout_at(until, self.client.outlast_leap())).await;
+            }
+            if has_leapt || call.has_old_keys() {
+                key = self.client.fresh_key();
+            }
         }
         let is_stop = action.stop().is_some();
         let is_order = action.order().is_some() || is_stop;
@@ -127,15 +135,19 @@ impl Sender {
             return Pending { key, task: tokio::spawn(cancel.inspect(move |_| drop(room))) };
         }
         let tracker = Tracker::new(self.clone(), entry, is_resent, turn);
-        let tracker = if limit.is_some() { tracker.called_at(call.at) } else { tracker };
-        let tracker = if room.is_some() { tracker.start() } else { tracker.withhold(Refusal::Unavailable) };
+        let mut tracker = if limit.is_some() { tracker.called_at(call.at) } else { tracker };
+        if room.is_some() {
+            tracker = tracker.start();
+        } else {
+            tracker.withhold(Refusal::Unavailable);
+        }
         let task = tokio::spawn(async move {
             let _room = room;
             let fate = tracker.settle().await;
             drop(earlier);
             if is_order {
                 let outcome = fate.as_ref().map(|(outcome, _)| outcome);
-                lock(&shared.chains).settle(key, Placed::by(outcome, is_stop), outcome.ok().copied());
+                lock(&shared.chains).settle(key, Placed::by(outcome, is_stop));
             }
             fate
         });

@@ -130,6 +130,7 @@ impl Copies {
         link: Option<LinkTerms>,
         cx: &mut Context,
     ) {
+        entry.action.resolve_chains(cx.venue.rules);
         // One that the venue does not take for now is treated alike: it is only looked up, since its key may have run.
         let is_barred = (cx.venue.is_unconfirmed() || self.full_disks.hold)
             && matches!(entry.action.class(), Some(Class::Make | Class::Take))

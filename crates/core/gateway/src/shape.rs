@@ -33,6 +33,9 @@ pub fn check(entry: &Entry, identity: Identity, clock: UnixMillis, rules: Rules)
         Action::CancelMany { orders } if orders.len() > MAX_CANCELS => {
             format!("one message cancels at most {MAX_CANCELS} orders by name")
         }
+        Action::CancelChains(it) if it.0.names.len() > MAX_CANCELS => {
+            format!("one message cancels at most {MAX_CANCELS} orders by name")
+        }
         Action::Quote(ladder) if ladder.is_too_long() => {
             format!("a ladder has at most {MAX_SLOTS} slots a side")
         }

@@ -483,6 +483,9 @@ impl Action {
             A::AddAccount => Self::AddAccount {},
             A::SetSigner(signer) => Self::SetSigner { signer: (**signer).into() },
             A::Transfer(it) => Self::Transfer { from: it.from.0, to: it.to.0, amount: it.amount.into() },
+            A::CancelChains(it) => {
+                Self::CancelMany { orders: it.0.names.iter().map(|&name| name.into()).collect() }
+            }
             A::CancelMany { orders } => {
                 Self::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
             }

@@ -158,6 +158,8 @@ pub enum Action {
     LiftBreach(Delimited<crate::grants::Lift>),
     RevokeAndClose(Delimited<crate::grants::Dismissal>),
     ClosePositions(Box<Delimited<crate::grants::Closure>>),
+    /// A `Cancel` or a `CancelMany` that also ends the earlier orders of its chains.
+    CancelChains(Box<Delimited<crate::chain_cancel::ChainCancel>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -249,6 +251,7 @@ impl Action {
             }
             Self::Protect(_) | Self::SetSigner(_) | Self::ClientDeadMan(_) => Some(Class::Exit),
             Self::Cancel { .. } | Self::CancelMany { .. } | Self::CancelLabelled(_) => Some(Class::Cancel),
+            Self::CancelChains(_) => Some(Class::Cancel),
             Self::Quote(ladder) if ladder.cancels_only || ladder.quotes().next().is_none() => {
                 Some(Class::Cancel)
             }
@@ -273,6 +276,7 @@ impl Action {
     #[inline]
     pub fn is_known_under(&self, rules: Rules) -> bool {
         match self {
+            Self::CancelChains(_) => rules.has(Fix::ChainsCancelIsPlain),
             Self::ClientDeadMan(_) => rules.has(Fix::ClientsKeepOwnSwitches),
             Self::Delegate(_) | Self::LiftBreach(_) | Self::RevokeAndClose(_) | Self::ClosePositions(_) => {
                 rules.has(Fix::GrantsHaveBudgets)
@@ -300,6 +304,7 @@ impl Action {
                 Self::Quote(Box::new(Ladder { cancels_only: false, ..Ladder::clone(ladder) }))
                     .hash_of_encoding()
             }
+            Self::CancelChains(it) => it.0.asked().hash_of_encoding(),
             _ => crate::codec::with_encoding(self, xxh3_64),
         }
     }

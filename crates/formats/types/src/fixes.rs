@@ -24,6 +24,8 @@ pub enum Fix {
     MajorityEndsStaleness,
     /// A message that disarms all of a sender's switches is `Superseded` if a greater key keeps one armed.
     DisarmingNamesWhatItLeft,
+    /// The [cancel of a chain](crate::chain_cancel) has the outcome and the fingerprint of what its caller asked for.
+    ChainsCancelIsPlain,
 }
 
 impl Fix {
@@ -40,7 +42,8 @@ impl Fix {
             | Self::LeverageNeedsGrant
             | Self::FloodLeavesNoRoom
             | Self::MajorityEndsStaleness
-            | Self::DisarmingNamesWhatItLeft => Rules::V7,
+            | Self::DisarmingNamesWhatItLeft
+            | Self::ChainsCancelIsPlain => Rules::V7,
         }
     }
 }

@@ -283,6 +283,7 @@ impl Action {
     pub fn cost(&self) -> u32 {
         match self {
             Self::CancelMany { orders } => orders.len().max(1) as u32,
+            Self::CancelChains(it) => it.0.orders().count().max(1) as u32,
             Self::Quote(ladder) if !ladder.cancels_only => ladder.quotes().count().max(1) as u32,
             _ => self.listed_markets().len().max(1) as u32,
         }

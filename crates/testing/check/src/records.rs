@@ -38,6 +38,7 @@ impl Kind {
     pub fn of(action: &Action) -> Self {
         match action {
             Action::Cancel { .. } | Action::CancelMany { .. } | Action::CancelLabelled(_) => Self::Cancel,
+            Action::CancelChains(_) => Self::Cancel,
             Action::Quote(ladder) if ladder.quotes().next().is_none() => Self::Cancel,
             Action::Quote(_) => Self::Quote,
             _ if let Some(order) = action.order() => {
@@ -58,6 +59,7 @@ impl Kind {
 pub(crate) fn list_price(action: &Action) -> u32 {
     let parts = match action {
         Action::CancelMany { orders } => orders.len(),
+        Action::CancelChains(it) => it.0.orders().count(),
         Action::Grant { markets, .. } => markets.len(),
         Action::GrantWithin(grant) => grant.markets.len(),
         Action::Delegate(it) => it.0.markets.len(),

@@ -22,15 +22,12 @@ _MOST_KEPT = 1 << 16
 @dataclass(slots=True)
 class ChainLink:
     sender: int
-    account: int | None
-    """Set if only its fills can make it smaller."""
     predecessor: UUID | None
     is_resent: bool
     """Its key may have been sent before this client had it."""
     is_stop: bool
     submissions: int = 0
     """How many of its key have no fate yet."""
-    outcome: Outcome | None = None
     is_placed: bool = False
     may_rest: bool = False
     successors: list["ChainLink"] = field(default_factory=list)
@@ -68,7 +65,6 @@ class Named(NamedTuple):
     """A link that a cancel names, and that has earlier orders."""
 
     link: ChainLink
-    may_be_live: bool
     root: UUID | None
     """The order that the canceller's own chain began with, whose sender is not known."""
 
@@ -118,8 +114,7 @@ class Chains:
         """An order is being submitted. Returns what it must wait for, if anything."""
         if (link := self._unsettled.get(key)) is None:
             old = None if isinstance(action, Place) else action.old
-            account = None if action.order.reduce_only else action.order.account
-            link = ChainLink(sender, account, old, is_resent, bool(action.order.trigger))
+            link = ChainLink(sender, old, is_resent, bool(action.order.trigger))
             if old and (before := self._unsettled.get(old)):
                 link.turn, link.is_behind = asyncio.Event(), True
                 before.successors.append(link)
@@ -130,8 +125,6 @@ class Chains:
     def settle(self, key: UUID, fate: Outcome | Failure | None) -> None:
         """One submission of `key` has its fate, or has ended with nothing sent."""
         link = self._unsettled[key]
-        if isinstance(fate, Outcome):
-            link.outcome = fate
         if isinstance(fate, Outcome) and isinstance(fate.effect, Done if link.is_stop else Placed):
             link.is_placed = True
         elif fate is not None and (_is_unclear(fate) or isinstance(fate, KeyReused)):
@@ -168,10 +161,8 @@ class Chains:
             # A plain cancel does not say whose order it is.
             sender = named.sender if isinstance(action, Cancel) else name.sender
             earlier.orders.extend(OrderName(link.sender if link else sender, key) for key, link in before)
-            if sender != name.sender:
-                earlier.orders.append(OrderName(sender, name.key))
             root = next((key for key, link in before if link is None and sender == canceller), None)
-            earlier.links.append(Named(named, self._may_be_live(name.key), root))
+            earlier.links.append(Named(named, root))
         return earlier
 
     def _link(self, key: UUID) -> ChainLink | None:

@@ -7,8 +7,9 @@ Each client has a switch of its own, so that a living one cannot keep a dead one
 `finalize` there is only the sender's plain switch. A client that has armed that renews both until its own is
 confirmed, and then disarms the plain one.
 
-The only way to disarm it before `finalize` disarms every client's switch afterwards. So that form is sent
-only when the venue has just said that it is not finalized."""
+The only message that disarms it before `finalize` disarms every client's switch afterwards, and no gateway
+can say that `finalize` has not just run. So until then the client sets the plain switch to a time that never
+comes."""
 
 import asyncio
 import contextlib
@@ -31,6 +32,8 @@ _RENEWALS_PER_TIMEOUT = 4
 _NEVER_RESTS = ("immediate_or_cancel", "ioc", "fill_or_kill", "fok", "market")
 _ASK_EVERY_S = 5
 _PLAIN = 0
+# The start of the year 9999.
+_NEVER_MS = 253_370_764_800_000
 _TOO_MANY = Problem(
     "invalid", "64 other clients of this key have a dead-man switch. Disarm them, or wait until they fire"
 )
@@ -106,10 +109,10 @@ class Armed:
         loop, backoff = asyncio.get_running_loop(), Backoff()
         give_up_s = loop.time() + link.options.patience_s
         while not self.is_finalized:
-            # If `finalize` follows the answer, this key is older than every client's switch, and spares them.
+            # If `finalize` follows the answer, this key spares a plain switch that is set meanwhile.
             key = link.clock.fresh_key()
             if _is_not_finalized(fate := await self.ask_if_finalized(link, send)):
-                return [(DeadMan(None), key)]
+                return [(DeadMan(_NEVER_MS), key)]
             if isinstance(fate, Failure):
                 if not may_pass(fate):
                     raise fate

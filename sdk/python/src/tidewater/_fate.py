@@ -116,6 +116,8 @@ class Tracker:
         self._in_doubt = self._key_was_used
         self.looked_up: Ran | None = None
         """What a used key did, if that had to be asked."""
+        self.ran_own_copy = False
+        """Otherwise its outcome may be that of another client's copy."""
         self._last_refusal = _NEVER_SENT
         self._loop = asyncio.get_running_loop()
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
@@ -176,6 +178,7 @@ class Tracker:
         verdict = _verdict_of(reply)
         if verdict.outcome and not verdict.outcome.lacks_details(verdict.duplicate):
             self._link.hear(connection, verdict.outcome.height)
+            self.ran_own_copy = not verdict.duplicate
             self._report(verdict.outcome)
         else:
             self._first = (connection, reply)
@@ -239,6 +242,7 @@ class Tracker:
             verdict = _verdict_of(reply)
             if verdict.outcome:
                 self._link.hear(connection, verdict.outcome.height)
+                self.ran_own_copy = not verdict.duplicate
             if fate := self._fate_of(verdict):
                 self._leave_doubted_for(connection)
                 return fate

@@ -161,15 +161,28 @@ class Link:
                     raise LoginFailed(reply.reason)
             # A gateway that greeted us before its first block could not tell the time. By a login it can.
             if not self.clock.is_set():
-                asked, asked_s = await self.connection(), time.monotonic()
-                if isinstance(pong := await asked.call({"type": "ping"}), wire.Pong):
-                    self.clock.observe(pong.height, pong.time_ms, time.monotonic() - asked_s)
+                await self._ask_the_time()
         self.keys[reply.sender] = key
         self._numbers.add(reply.sender)
         for connection in (self.first, self.second):
             if connection and reply.sender not in connection.senders:
                 connection.lacks_logins.set()
         return reply
+
+    async def _ask_the_time(self) -> None:
+        asked, asked_s = await self.connection(), time.monotonic()
+        if isinstance(pong := await asked.call({"type": "ping"}), wire.Pong):
+            self.clock.observe(pong.height, pong.time_ms, time.monotonic() - asked_s)
+
+    async def outlast_leap(self, until_s: float) -> None:
+        """Waits for the first reading of the venue's clock since the local one has leapt."""
+        backoff = Backoff()
+        with suppress(TimeoutError, Unreachable):
+            async with asyncio.timeout_at(until_s):
+                await self._ask_the_time()
+                while self.clock.has_leapt():
+                    await asyncio.sleep(backoff.next_wait_s())
+                    await self._ask_the_time()
 
     async def height(self) -> int:
         backoff = Backoff()

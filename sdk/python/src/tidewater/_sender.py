@@ -116,9 +116,12 @@ class Sender(Reader):
         limit_s = None if is_never_too_late(action, kind) else self._link.options.retry_for_s
         if not await call.take_room(window, limit_s):
             return Pending(key, self._send(action, key, is_resent=is_resent, withheld=_NO_ROOM).fate)
-        if limit_s is None and not is_resent and call.has_old_keys():
-            key = self._link.clock.fresh_key()
         try:
+            if limit_s is None and not is_resent and (call.has_old_keys() or self._link.clock.has_leapt()):
+                # After a sleep, its key may have expired before it was made.
+                if self._link.clock.has_leapt():
+                    await self._link.outlast_leap(call.at_s + self._link.options.patience_s)
+                key = self._link.clock.fresh_key()
             if isinstance(action, Cancel | CancelMany) and (
                 chains := self._cancel_chains(action, key, is_resent, window)
             ):

@@ -23,18 +23,24 @@ def created_ms(key: UUID) -> int:
     return key.int >> 80
 
 
+def _local_lead_ms() -> int:
+    return (time.time_ns() - time.monotonic_ns()) // 1_000_000
+
+
 class Clock:
     def __init__(self) -> None:
         self._height = 0
         self._bounds_ms: tuple[int, int] | None = None
         """The venue's time less the monotonic clock lies between these."""
+        self._local_lead_ms = float("inf")
+        """The local clock less the monotonic one, at the last reading."""
         self._last_key = 0
 
     def observe(self, height: int, time_ms: int, round_trip_s: float) -> None:
         """Takes a gateway's reading, which may be as old as the round trip that fetched it. One without a
         newer block comes from a stopped clock."""
         if height > self._height:
-            self._height = height
+            self._height, self._local_lead_ms = height, _local_lead_ms()
             least = time_ms - time.monotonic_ns() // 1_000_000
             most = least + int(round_trip_s * 1000)
             low, high = self._bounds_ms or (least, most)
@@ -42,6 +48,10 @@ class Clock:
 
     def is_set(self) -> bool:
         return self._bounds_ms is not None
+
+    def has_leapt(self) -> bool:
+        """The local clock was set forward, or this machine has slept. Only a gateway knows which."""
+        return _local_lead_ms() > self._local_lead_ms + KEY_LIFETIME_MS // 2
 
     def now_ms(self) -> int:
         """The local clock, moved as little as the bounds allow."""

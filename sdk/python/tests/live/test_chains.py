@@ -34,7 +34,7 @@ async def test_another_client_is_told_of_the_whole_cancel_and_can_send_it_again(
             left = (BID.market, BID.size) if is_placed else (None, Decimal(0))
             assert outcome.effect == outcomes.Cancelled(*left)
 
-            assert (await (await other.submit(Cancel(newest.key), key=cancel.key))).height == outcome.height
+            assert await (await other.submit(Cancel(newest.key), key=cancel.key)) == outcome
             assert not chain & {it.order.key for it in await other.open_orders(BID.account)}
         assert isinstance(await (await other.submit(Cancel(cancel.key), key=newest.key)).fate(), KeyReused)
 

@@ -34,7 +34,11 @@ def self_signed(path: Path) -> Path:
     )
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
     names = x509.SubjectAlternativeName(
-        [x509.IPAddress(ip_address("127.0.0.1")), x509.DNSName("gateway.test")]
+        [
+            x509.IPAddress(ip_address("127.0.0.1")),
+            x509.DNSName("gateway.test"),
+            x509.DNSName("gateway.tidewater"),
+        ]
     )
     certificate = builder.add_extension(names, critical=False).sign(key, None)
     secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
@@ -47,7 +51,7 @@ class Peer:
 
     def __init__(self, gateway: int, socket: ServerConnection) -> None:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
-        self.height, self.ails = HEIGHT, False
+        self.height, self.ails, self.leap_ms = HEIGHT, False, 0
         self.senders: set[int] = set()
         self.is_finalized = False
         """Until it is set, a client's own dead-man switch is refused."""
@@ -63,7 +67,7 @@ class Peer:
         def clock() -> Json:
             if is_starting and not self.senders:
                 return {"time_ms": time.time_ns() // 10**6, "height": 0}
-            return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": self.height}
+            return {"time_ms": time.time_ns() // 10**6 + ahead_ms + self.leap_ms, "height": self.height}
 
         logged_in, cut_ms = False, clock()["time_ms"] - 1
         first = clock() | {"height": 0 if is_starting else HEIGHT - 1}

@@ -20,6 +20,7 @@ PLACED: Json = {
 }
 BID = tw.Order(0, "A", "buy", Decimal(1), Decimal(1))
 RESTING = UUID(int=7)
+DIVIDER: Json = {"sender": 2**32 - 1, "key": str(UUID(int=0))}
 STOPPED_EARLY = tw.outcomes.Cancelled(None, Decimal(0))
 
 
@@ -57,6 +58,13 @@ def naming(sender: tw.Sender, *keys: UUID) -> Json:
     return {"type": "cancel_many", "orders": [{"sender": sender.id, "key": str(key)} for key in keys]}
 
 
+def chain(sender: tw.Sender, *keys: UUID) -> Json:
+    """What is sent for a plain cancel of the last."""
+    action = naming(sender, *keys)
+    action["orders"].insert(-1, DIVIDER | {"key": str(keys[-1])})
+    return action
+
+
 def ran(kind: str, height: int = 101, **fields: object) -> Json:
     return {"type": "outcome", "outcome": {"height": height, "effect": {"type": kind, **fields}}}
 
@@ -73,9 +81,11 @@ async def test_an_owner_cancels_its_agents_chain_under_the_agents_number(
         many = tw.CancelMany([OrderName(agent.id, third.key)])
         cancel = await owner.submit(tw.Cancel(third.key) if is_plain else many)
         assert (await peer.request("submit"))["key"] == str(first.key)
-        sent = await peer.judge(ran("swept", orders=1))
+        sent = await peer.judge(
+            ran("cancelled", market=None, size="0") if is_plain else ran("swept", orders=1)
+        )
         assert (sent["sender"], sent["key"]) == (owner.id, str(cancel.key))
-        assert sent["action"]["orders"][:2] == naming(agent, first.key, third.key)["orders"]
+        assert sent["action"]["orders"][::2] == naming(agent, first.key, third.key)["orders"]
         assert (await cancel).effect == (STOPPED_EARLY if is_plain else tw.outcomes.Swept(1))
 
 
@@ -86,16 +96,16 @@ async def test_a_chains_cancel_is_one_message_under_the_callers_key(tmp_path: Pa
         cancel = await sender.submit(tw.Cancel(third.key))
         assert (await peer.judge(RAN))["key"] == str(first.key)
         # No link goes out while it is in doubt.
-        for verdict in (IN_DOUBT, ran("swept", orders=1)):
+        for verdict in (IN_DOUBT, ran("cancelled", market=None, size="0")):
             sent = await peer.judge(verdict)
-            assert (sent["key"], sent["action"]) == (str(cancel.key), naming(sender, first.key, third.key))
+            assert (sent["key"], sent["action"]) == (str(cancel.key), chain(sender, first.key, third.key))
         assert (await cancel).effect == STOPPED_EARLY
 
 
 async def assert_cancel_takes(sender: tw.Sender, peer: Peer, named: UUID, earlier: UUID) -> None:
     await sender.submit(tw.Cancel(named))
     action = (await peer.request("submit"))["action"]
-    assert action in (naming(sender, earlier, named), naming(sender, earlier, RESTING, named))
+    assert action in (chain(sender, earlier, named), chain(sender, earlier, RESTING, named))
 
 
 async def test_a_cancel_takes_an_order_that_its_chain_failed_to_replace(tmp_path: Path) -> None:
@@ -180,33 +190,17 @@ async def test_names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sen
         old = [venue.client.fresh_key() for _ in range(200)]
         links = [await failed_link(sender, peer, key) for key in old]
         cancel = await sender.submit(tw.CancelMany([OrderName(sender.id, key) for key in links]))
-        for verdict in (IN_DOUBT, ran("swept", orders=200)):
-            assert (await peer.judge(verdict))["action"] == naming(sender, *old)
+        swept = ran("swept", orders=1)
+        for verdict, keys in ((IN_DOUBT, old[:199]), (swept, old[:199]), (swept, old[199:])):
+            assert (await peer.judge(verdict))["action"]["orders"] == [
+                *naming(sender, *keys)["orders"],
+                DIVIDER,
+            ]
         last = await peer.judge(ran("swept", orders=0))
         assert (last["key"], last["action"]) == (str(cancel.key), naming(sender, *links))
-        assert (await cancel).effect == tw.outcomes.Swept(200)
-
-
-async def test_a_cancel_of_a_link_in_flight_says_how_much_of_it_was_left(tmp_path: Path) -> None:
-    """The replace was placed with 5 lots in the block before the cancel's, and 2 of them traded."""
-    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
-        sender, peer = await venue.login_alone()
-        peer.height = 101
-        link = await sender.submit(tw.Replace(RESTING, BID))
-        cancel = await sender.submit(tw.Cancel(link.key))
-        await peer.judge(ran("placed", 100, market="A", filled="0", resting="5"))
-        await peer.judge(ran("swept", orders=1))
-
-        def fill(key: UUID, size: str) -> Json:
-            maker = {"account": 0, "order": {"sender": sender.id, "key": str(key)}, "fee": "0"}
-            terms = {"market": "A", "price": "1", "size": size, "taker_side": "sell"}
-            return {"height": 100, "fill": terms | {"maker": maker, "taker": None}}
-
-        query = await peer.request("query")
-        assert query["query"] == {"type": "fills", "account": 0, "from": 100}
-        answer = {"type": "fills", "fills": [fill(RESTING, "1"), fill(link.key, "2")], "next": 101}
-        await peer.reply("answer", id=query["id"], answer=answer)
-        assert (await cancel).effect == tw.outcomes.Cancelled("A", Decimal(3))
+        for _ in old:
+            await peer.judge(GONE)
+        assert (await cancel).effect == tw.outcomes.Swept(0)
 
 
 GONE = ran("rejected", reason="order_gone", message="")
@@ -220,21 +214,6 @@ async def resend(sender: tw.Sender, peer: Peer, key: UUID, repeat: Json) -> tw.P
     await peer.answer_look_up(ran("swept", orders=0) | {"type": "ran"})
     await peer.judge(repeat)
     return cancel
-
-
-@pytest.mark.parametrize(
-    ("height", "expected"),
-    [(100, tw.outcomes.Rejected), (101, tw.outcomes.Cancelled), (102, tw.outcomes.Cancelled)],
-)
-async def test_a_resent_cancel_calls_its_link_gone_only_if_that_was_rejected_in_an_earlier_block(
-    tmp_path: Path, height: int, expected: type
-) -> None:
-    """The first client may have answered before the link ran, and said that it was stopped."""
-    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
-        sender, peer = await venue.login_alone()
-        cancel = await resend(sender, peer, venue.client.fresh_key(), GONE)
-        await peer.answer_look_up(ran("rejected", height, reason="order_gone", message="") | {"type": "ran"})
-        assert type((await cancel).effect) is expected
 
 
 async def test_a_rejection_of_the_repeat_is_not_the_fate_of_a_resent_cancel(tmp_path: Path) -> None:

@@ -455,3 +455,25 @@ async def test_a_malformed_message_among_many_is_refused_and_the_others_keep_the
         sending = asyncio.create_task(sender.execute_all([tw.CancelAll(), tw.DeadMan(float("nan"))]))
         await peer.judge({"type": "expired"})
         assert [type(it) for it in await sending] == [tw.Expired, tw.Refused]
+
+
+async def test_the_venues_certificate_is_not_trusted_for_a_name_that_it_does_not_carry(
+    tmp_path: Path,
+) -> None:
+    async with two_gateways(tmp_path) as venue:
+        with pytest.raises(tw.Unreachable, match="not valid for 'localhost'"):
+            await venue.login(gateways=[venue.options.gateways[0].replace("127.0.0.1", "localhost")])
+
+
+@pytest.mark.parametrize("slept", [True, False])
+async def test_a_cancel_has_a_living_key_after_the_local_clock_has_leapt(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, slept: bool
+) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        before = time.time_ns
+        monkeypatch.setattr(time, "time_ns", lambda: before() + 15 * 10**9)
+        venue_ms = before() // 10**6 + 15_000 * slept
+        peer.height, peer.leap_ms = peer.height + 1, 15_000 * (slept - 1)
+        cancel = await sender.submit(tw.CancelAll())
+        assert abs((cancel.key.int >> 80) - venue_ms) < 1000

@@ -12,6 +12,7 @@ import tidewater as tw
 from tidewater._time import created_ms
 
 DONE = {"type": "outcome", "outcome": {"height": HEIGHT + 1, "effect": {"type": "done"}}}
+NEVER_MS = 253_370_764_800_000
 QUOTE = tw.Place(tw.Order(0, "BTC-PERP", "buy", D(1), D(1), "post_only"))
 
 
@@ -39,7 +40,7 @@ async def test_the_switch_is_renewed_until_it_is_disarmed(tmp_path: Path) -> Non
         while (await peer.judge(DONE))["action"]["at_ms"] < first_ms + 100:
             pass
         disarming = asyncio.create_task(sender.keep_on_disconnect())
-        while (await peer.judge(DONE))["action"]["at_ms"] is not None:
+        while (await peer.judge(DONE))["action"]["at_ms"] != NEVER_MS:
             pass
         await asyncio.gather(arming, disarming)
         await asyncio.sleep(0.15)
@@ -187,5 +188,5 @@ async def test_a_client_that_has_missed_finalize_disarms_the_plain_switch_alone_
 async def test_any_client_disarms_the_one_switch_of_a_venue_that_is_not_finalized(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
         sender, peer = await venue.login_alone()
-        _, sent = await asyncio.gather(sender.keep_on_disconnect(), next_switch(peer))
-        assert sent == (None, False)
+        _, sent = await asyncio.gather(sender.keep_on_disconnect(), peer.judge(DONE))
+        assert sent["action"] == {"type": "dead_man", "at_ms": NEVER_MS}

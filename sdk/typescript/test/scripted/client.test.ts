@@ -233,16 +233,14 @@ test("a retry's outcome gets its details, and stands without them", async () => 
   }
 });
 
-test("the size that a chain's cancel reports is exact", async () => {
+test("a chain is found however its keys are spelt", async () => {
   const venue = new Venue();
   const [sender] = await venue.login();
   const link = await sender.submit({ type: "replace", old: OLD.toUpperCase(), order: BID });
-  const cancel = await sender.submit({ type: "cancel", order: link.key.toUpperCase() });
-  await venue.take(ran({ type: "placed", market: "A", filled: "0", resting: "0.3" }, 99));
-  await venue.take(ran({ type: "swept", orders: 1 }));
-  const fill = (key: string) => ({ fill: { size: "0.1", maker: { order: { sender: 5, key } } } });
-  await venue.take({ type: "fills", fills: [fill(OLD), fill(link.key)], next: HEIGHT });
-  expect((await soon(cancel.outcome())).effect).toEqual({ type: "cancelled", market: "A", size: "0.2" });
+  await sender.submit({ type: "cancel", order: link.key.toUpperCase() });
+  await venue.take();
+  const named = { key: link.key.toUpperCase() };
+  expect((await venue.take()).request).toMatchObject({ action: { orders: [{ key: OLD }, named, named] } });
 });
 
 test("a gateway that may not know of a new market cannot call a message invalid", async () => {
@@ -436,3 +434,51 @@ test("a malformed message among many is refused, and the others keep their fates
   const refused = { name: "Refused", problem: { code: "invalid" } };
   expect(await fates).toMatchObject([RAN.outcome, refused, refused, RAN.outcome]);
 });
+
+test("a signer that has failed is asked again, and its sender is told why meanwhile", async () => {
+  const venue = new Venue();
+  const [, client] = await venue.login(1, { retryForMs: 3000 });
+  const flaky = { ...signer("6"), sign: vi.fn(() => signer("6").sign(new Uint8Array())) };
+  const sender = await soon(client.login(flaky));
+  flaky.sign.mockRejectedValue(new Error("the key service answered 503"));
+  for (const peer of venue.at(0)) peer.drop();
+  await pass(100);
+  await expect(soon(sender.execute(CANCEL))).rejects.toThrow("the key service answered 503");
+  expect(flaky.sign.mock.calls.length).toBeLessThan(40);
+  flaky.sign.mockReset();
+  await pass(1100);
+  expect(
+    venue
+      .at(0)
+      .flatMap((it) => it.frames)
+      .join(),
+  ).toContain(flaky.publicKey);
+  const pending = await sender.submit(CANCEL);
+  await venue.take(RAN);
+  expect(await soon(pending.fate)).toEqual(RAN.outcome);
+});
+
+test("a signer that never answers does not keep the others out", async () => {
+  const venue = new Venue();
+  const [sender, client] = await venue.login(1, { silenceMs: 2000 });
+  const silent = { ...signer("6"), sign: vi.fn(() => signer("6").sign(new Uint8Array())) };
+  await soon(client.login(silent));
+  silent.sign.mockReturnValue(new Promise(() => {}));
+  for (const peer of venue.at(0)) peer.drop();
+  await pass(5);
+  await sender.submit(CANCEL);
+  await venue.take(RAN);
+});
+
+test.each([true, false])(
+  "a cancel has a living key after the local clock has leapt, in a sleep: %s",
+  async (slept) => {
+    const venue = new Venue();
+    const [sender] = await venue.login();
+    vi.setSystemTime(Date.now() + 15_000);
+    venue.aheadMs = slept ? 0 : -15_000;
+    venue.heights.set(0, HEIGHT + 1);
+    const { key } = await soon(sender.submit(CANCEL));
+    expect(Math.abs(createdMs(key) - Date.now() - venue.aheadMs)).toBeLessThan(1000);
+  },
+);

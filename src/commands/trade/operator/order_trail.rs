@@ -20,6 +20,7 @@ pub fn named_orders(&Entry { sender, ref action, .. }: &Entry) -> Vec<OrderRef> 
     match action {
         &Action::Cancel { order: key } => vec![OrderRef { sender, key }],
         Action::CancelMany { orders } => orders.to_vec(),
+        Action::CancelChains(it) => it.0.orders().collect(),
         _ => action.predecessor().map(|it| OrderRef { sender, key: it.key() }).into_iter().collect(),
     }
 }

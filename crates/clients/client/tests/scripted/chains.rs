@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_client::{Failure, Pending, Sender, SigningKey};
-use tidewater_types::block::{Fill, OrderRef, Party};
-use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::block::OrderRef;
+use tidewater_types::chain_cancel::DIVIDER;
+use tidewater_types::client::Verdict;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::query::{Answer, Query};
 use tidewater_types::{
-    Action, Effect, Fate, Height, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side,
-    Size, TimeInForce,
+    Action, Effect, Fate, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size,
+    TimeInForce,
 };
 
 use crate::gateway::{Peer, Venue};
@@ -74,6 +74,13 @@ fn naming(sender: &Sender, keys: &[Key]) -> Action {
     Action::CancelMany { orders: keys.iter().map(|&key| OrderRef { sender: sender.id(), key }).collect() }
 }
 
+/// What is sent for a plain cancel of `named`.
+fn chain(sender: &Sender, earlier: &[Key], named: Key) -> Action {
+    let own = |&key: &Key| OrderRef { sender: sender.id(), key };
+    let last = [OrderRef { key: named, ..DIVIDER }, own(&named)];
+    Action::CancelMany { orders: earlier.iter().map(own).chain(last).collect() }
+}
+
 fn ran(effect: Effect) -> Verdict {
     Verdict::Outcome { outcome: Outcome { effect, ..DONE }, duplicate: false }
 }
@@ -82,6 +89,7 @@ fn swept(orders: u32) -> Verdict {
     ran(Effect::Swept { orders })
 }
 
+const SWEPT_NONE: Outcome = Outcome { effect: Effect::Swept { orders: 0 }, ..DONE };
 const STOPPED_EARLY: Outcome = Outcome { effect: Effect::Cancelled { market: None, size: Size(0) }, ..DONE };
 
 #[tokio::test]
@@ -95,11 +103,11 @@ async fn an_owner_cancels_its_agents_chain_under_the_agents_number() {
         let action = if is_plain { Action::Cancel { order: third } } else { naming(&agent, &[third]) };
         let cancel = owner.submit(action).await;
         assert_eq!(peer.copy().await.1.key, first);
-        let sent = peer.judge(swept(1)).await;
+        let effect = if is_plain { STOPPED_EARLY.effect } else { Effect::Swept { orders: 1 } };
+        let sent = peer.judge(ran(effect)).await;
         let Action::CancelMany { orders } = sent.action else { panic!("{sent:?}") };
         assert_eq!((sent.sender, sent.key), (owner.id(), cancel.key()));
-        assert_eq!(orders[..2], [first, third].map(|key| OrderRef { sender: agent.id(), key }));
-        let effect = if is_plain { STOPPED_EARLY.effect } else { Effect::Swept { orders: 1 } };
+        assert_eq!([orders[0], orders[2]], [first, third].map(|key| OrderRef { sender: agent.id(), key }));
         assert_eq!(cancel.await, Ok(Outcome { effect, ..DONE }));
     }
 }
@@ -111,9 +119,9 @@ async fn a_chains_cancel_is_one_message_under_the_callers_key() {
     let cancel = sender.submit(Action::Cancel { order: third }).await;
     assert_eq!(peer.judge(RAN).await.key, first);
     // No link goes out while it is in doubt.
-    for verdict in [Verdict::InDoubt, swept(1)] {
+    for verdict in [Verdict::InDoubt, ran(STOPPED_EARLY.effect)] {
         let sent = peer.judge(verdict).await;
-        assert_eq!((sent.key, sent.action), (cancel.key(), naming(&sender, &[first, third])));
+        assert_eq!((sent.key, sent.action), (cancel.key(), chain(&sender, &[first], third)));
     }
     assert_eq!(cancel.await, Ok(STOPPED_EARLY));
 }
@@ -146,7 +154,7 @@ fn replacing(old: Key) -> Action {
 async fn assert_cancel_takes(sender: &Sender, peer: &mut Peer, named: Key, earlier: Key) {
     sender.submit(Action::Cancel { order: named }).await;
     let (_, sent) = peer.copy().await;
-    let right = [naming(sender, &[earlier, named]), naming(sender, &[earlier, RESTING, named])];
+    let right = [chain(sender, &[earlier], named), chain(sender, &[earlier, RESTING], named)];
     assert!(right.contains(&sent.action), "{sent:?}");
 }
 
@@ -199,7 +207,7 @@ async fn a_chains_cancel_that_is_refused_has_sent_nothing_else() {
 #[tokio::test]
 async fn a_chain_that_may_begin_with_an_agents_order_is_not_done_while_that_may_rest() {
     let gone = ran(Effect::Rejected(Rejection::OrderGone));
-    for (verdict, expected) in [(gone, Ok(STOPPED_EARLY)), (refused(), Err(Failure::Unknown))] {
+    for (verdict, expected) in [(gone, Ok(SWEPT_NONE)), (refused(), Err(Failure::Unknown))] {
         let (sender, mut peer) = Venue::of(1, 0).await.login().await;
         let order = failed_link(&sender, &mut peer, RESTING).await;
         let cancel = sender.submit(Action::Cancel { order }).await;
@@ -217,40 +225,18 @@ async fn names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sent() {
         links.push(failed_link(&sender, &mut peer, old).await);
     }
     let cancel = sender.submit(naming(&sender, &links)).await;
-    for verdict in [Verdict::InDoubt, swept(200)] {
-        assert_eq!(peer.judge(verdict).await.action, naming(&sender, &old));
+    for (verdict, keys) in
+        [(Verdict::InDoubt, &old[..199]), (swept(199), &old[..199]), (swept(1), &old[199..])]
+    {
+        let names = keys.iter().map(|&key| OrderRef { sender: sender.id(), key }).chain([DIVIDER]);
+        assert_eq!(peer.judge(verdict).await.action, Action::CancelMany { orders: names.collect() });
     }
     let last = peer.judge(swept(0)).await;
     assert_eq!((last.key, last.action), (cancel.key(), naming(&sender, &links)));
-    assert_eq!(cancel.await.unwrap().effect, Effect::Swept { orders: 200 });
-}
-
-/// The replace was placed with 5 lots in the block before the cancel's, and 2 of them traded.
-#[tokio::test]
-async fn a_cancel_of_a_link_in_flight_says_how_much_of_it_was_left() {
-    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
-    let (market, before) = (MarketId(0), Height(DONE.height.0 - 1));
-    peer.height.store(DONE.height.0, Relaxed);
-    let link = sender.submit(replacing(RESTING)).await;
-    let (order, cancel) = (link.key(), sender.submit(Action::Cancel { order: link.key() }).await);
-    let outcome =
-        Outcome { height: before, effect: Effect::Placed { market, filled: Size(0), resting: Size(5) } };
-    peer.judge(Verdict::Outcome { outcome, duplicate: false }).await;
-    link.await.unwrap();
-    peer.judge(swept(1)).await;
-
-    let Request::Query { id, query: Query::Fills { from, .. }, .. } = peer.request().await else { panic!() };
-    let fill = |key, lots| {
-        let maker = Party { order: Some(OrderRef { sender: sender.id(), key }), ..Party::HIDDEN };
-        let (price, size, taker) = (Price(1), Size(lots), Party::HIDDEN);
-        (from, Fill { market, price, size, taker_side: Side::Sell, maker, taker })
-    };
-    let fills = vec![fill(RESTING, 1), fill(order, 2)];
-    peer.reply(Reply::Answer { id, answer: Answer::Fills { fills, next: DONE.height } });
-    assert_eq!(
-        (from, cancel.await.unwrap().effect),
-        (before, Effect::Cancelled { market: Some(market), size: Size(3) })
-    );
+    for _ in old {
+        peer.judge(ran(GONE.effect)).await;
+    }
+    assert_eq!(cancel.await, Ok(SWEPT_NONE));
 }
 
 /// Sends a cancel again whose key has run as one that swept nothing, and gives its repeat that verdict.
@@ -271,18 +257,6 @@ async fn login_at_the_cancels_block() -> (Sender, Peer) {
 }
 
 const GONE: Outcome = Outcome { effect: Effect::Rejected(Rejection::OrderGone), ..DONE };
-
-/// The first client may have answered before the link ran, and said that it was stopped.
-#[tokio::test]
-async fn a_resent_cancel_calls_its_link_gone_only_if_that_was_rejected_in_an_earlier_block() {
-    for (height, expected) in [(100, GONE), (101, STOPPED_EARLY), (102, STOPPED_EARLY)] {
-        let (sender, mut peer) = login_at_the_cancels_block().await;
-        let cancel = resend(&sender, &mut peer, sender.client().fresh_key(), ran(GONE.effect)).await;
-        let outcome = Outcome { height: Height(height), ..GONE };
-        answer_look_up(&mut peer, Fate::Ran { content: replacing(RESTING).fingerprint(), outcome }).await;
-        assert_eq!(cancel.await, Ok(expected), "in block {height}");
-    }
-}
 
 #[tokio::test]
 async fn a_rejection_of_the_repeat_is_not_the_fate_of_a_resent_cancel() {

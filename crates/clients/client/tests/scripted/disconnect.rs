@@ -11,6 +11,7 @@ use crate::gateway::{Peer, Venue};
 use crate::{CANCEL, DONE, RAN};
 
 const HOUR: Duration = Duration::from_secs(3_600);
+const NEVER: Action = Action::DeadMan { at: Some(253_370_764_800_000) };
 
 fn quote() -> Action {
     let (bids, asks) = (vec![(Price(1), Size(1))], Vec::new());
@@ -52,7 +53,7 @@ async fn the_switch_is_renewed_until_it_is_disarmed() {
     );
     let first = time_of(&peer.judge(RAN).await);
     while time_of(&peer.judge(RAN).await) < first + 100 {}
-    let answer = async { while peer.judge(RAN).await.action != (Action::DeadMan { at: None }) {} };
+    let answer = async { while peer.judge(RAN).await.action != NEVER {} };
     assert_eq!(tokio::join!(sender.keep_on_disconnect(), answer).0, Ok(DONE));
     let order = sender.submit_under(Key::new(first + 60_000, 0), quote()).await;
     while peer.judge(RAN).await.key != order.key() {}
@@ -240,6 +241,6 @@ async fn a_client_that_has_missed_finalize_disarms_the_plain_switch_alone_and_on
 async fn any_client_disarms_the_one_switch_of_a_venue_that_is_not_finalized() {
     let mut venue = Venue::of(1, 0).await;
     let (sender, mut peer) = venue.login().await;
-    let kept = tokio::join!(sender.keep_on_disconnect(), next_switch(&mut peer, RAN));
-    assert_eq!(kept, (Ok(DONE), (None, false)));
+    let (kept, sent) = tokio::join!(sender.keep_on_disconnect(), peer.judge(RAN));
+    assert_eq!((kept, sent.action), (Ok(DONE), NEVER));
 }

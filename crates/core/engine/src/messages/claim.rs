@@ -53,6 +53,7 @@ impl Phase {
 
             Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,
             Action::CancelMany { .. }
+            | Action::CancelChains(_)
             | Action::Quote(_)
             | Action::Protect(_)
             | Action::PreventSelfTrades(_) => None,

@@ -7,6 +7,7 @@ mod admit;
 mod budgets;
 mod burst;
 mod cancels;
+mod chains;
 mod claim;
 mod claimants;
 mod cost;
@@ -178,6 +179,7 @@ impl Engine {
             }
             Action::Cancel { order } => self.cancel(name_of(entry), order),
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
+            Action::CancelChains(ref it) => (None, self.cancel_chains(name_of(entry), &it.0)),
             Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, key, **label))),
             Action::AddAccount => {
                 let opened = self.add_account(sender);

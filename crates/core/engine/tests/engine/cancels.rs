@@ -7,9 +7,9 @@ use tidewater_types::*;
 
 use crate::venue::{Venue, open_orders, order, post_only, restored};
 
-const REMOVED: Effect = Effect::Cancelled { market: Some(MarketId(0)), size: Size(1) };
+pub const REMOVED: Effect = Effect::Cancelled { market: Some(MarketId(0)), size: Size(1) };
 
-fn with_agents(count: usize) -> (Venue, SenderId, AccountId, Vec<SenderId>) {
+pub fn with_agents(count: usize) -> (Venue, SenderId, AccountId, Vec<SenderId>) {
     let mut venue = Venue::new();
     let (owner, account) = venue.open(1 << 60);
     let agents: Vec<_> = (0..count).map(|_| venue.onboard()).collect();
@@ -20,11 +20,11 @@ fn with_agents(count: usize) -> (Venue, SenderId, AccountId, Vec<SenderId>) {
     (venue, owner, account, agents)
 }
 
-fn bid(account: AccountId) -> Action {
+pub fn bid(account: AccountId) -> Action {
     Action::Place(post_only(account, Side::Buy, 1, 9900))
 }
 
-fn ask(venue: &mut Venue, sender: SenderId, action: Action) -> Effect {
+pub fn ask(venue: &mut Venue, sender: SenderId, action: Action) -> Effect {
     let key = venue.send(sender, action);
     venue.effect(sender, key)
 }

@@ -545,3 +545,16 @@ fn an_idle_gateway_repeats_its_watermark_while_blocks_are_busy_and_its_neighbour
         );
     }
 }
+
+#[test]
+fn a_cancel_many_with_a_divider_becomes_the_cancel_of_a_chain_only_under_rules_7() {
+    for (rules, is_chains) in [(seal::Rules::V6, false), (seal::Rules::V7, true)] {
+        let mut rig = Rig::new();
+        rig.hear(executor(0), ToGateway::Required(rules));
+        let cancel = rig.cancel();
+        let name = |number| block::OrderRef { sender: cancel.sender, key: Key::new(1, number) };
+        let action = Action::CancelMany { orders: vec![name(1), chain_cancel::DIVIDER, name(2)] };
+        rig.submit(1, &Entry { action, ..cancel });
+        assert_eq!(matches!(rig.submission().1.entry.action, Action::CancelChains(_)), is_chains);
+    }
+}

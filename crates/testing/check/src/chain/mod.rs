@@ -211,6 +211,7 @@ fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
                 entry.action,
                 Action::Cancel { .. }
                     | Action::CancelMany { .. }
+                    | Action::CancelChains(_)
                     | Action::CancelAll { .. }
                     | Action::CancelLabelled(_)
                     | Action::Revoke { .. }

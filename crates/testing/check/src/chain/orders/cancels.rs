@@ -48,6 +48,13 @@ impl Orders<'_> {
                     }
                 }
             }
+            (
+                Action::CancelChains(it),
+                Effect::Swept { .. } | Effect::Cancelled { .. } | Effect::Rejected(Rejection::OrderGone),
+            ) => {
+                let action = Action::CancelMany { orders: it.0.orders().collect() };
+                self.check_cancel(&Entry { action, ..*entry }, Effect::Swept { orders: 0 })?;
+            }
             (Action::GrantSupervisor(it), Effect::Done) => {
                 _ = self.supervisors.insert((it.0.agent, it.0.account))
             }
