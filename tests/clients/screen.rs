@@ -59,6 +59,11 @@ async fn it_shows_the_crash() {
     playwright("crash.spec").await;
 }
 
+#[tokio::test]
+async fn its_known_issues_still_show() {
+    playwright("known-issues.spec").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_login_that_a_browser_signed_for_another_site_is_of_no_use() {
     let venue = Venue::start().await;

@@ -569,3 +569,14 @@ fn a_heavy_batch_is_listed_only_once_every_peer_can_read_that() {
         assert_eq!(Vec::from_iter(lists), Vec::from_iter(is_listed.then_some(list)));
     }
 }
+
+/// A worker has only the gateway's word that an oracle sent them.
+#[test]
+#[should_panic(expected = "the prices entered a batch")]
+fn known_issue_prices_that_no_oracle_signed_are_declined() {
+    let worker = &mut restarted_worker();
+    tell(worker, PEERS_WORKER, false);
+    let action = Action::Prices(vec![(MarketId(0), Price(1))]);
+    let prices = Entry { sender: SenderId::ORACLE, action, ..cancel(1) };
+    assert!(submit(worker, prices).is_some(), "the prices entered a batch");
+}

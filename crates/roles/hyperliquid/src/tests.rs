@@ -1,6 +1,7 @@
 //! Cases that need a particular past or order of events, against a scripted gateway and on a simulated clock.
 
 mod copies;
+mod known_issues;
 mod modifies;
 mod open_orders;
 mod order_updates;

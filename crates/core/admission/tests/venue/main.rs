@@ -11,6 +11,7 @@ mod engine;
 mod faults;
 mod floor;
 mod heavy;
+mod known_issues;
 mod lasting_delay;
 mod load;
 mod operator;

@@ -7,6 +7,7 @@ mod copies;
 mod failed_reads;
 mod failover;
 mod feeds;
+mod known_issues;
 mod marks;
 mod progress;
 mod properties;
