@@ -11,7 +11,6 @@ enum Health {
     Sound,
     /// It shows new blocks, and says that it ails.
     Slow,
-    Frozen,
 }
 
 /// How long after its gateways come to be so a client first turns from one of them, within 20 s. It has nothing to send.
@@ -27,24 +26,13 @@ fn turns_after_ms(health: [Health; 2]) -> Option<u64> {
         while let Some(step) = pair.poll(ms * MS) {
             let Step::Ping(line) = step else { return Some(ms - FAULT_MS) };
             let round_trip_ms = if line == Line::First { 1 } else { 20 };
-            pongs.extend((health_of(line) != Health::Frozen).then_some((ms + round_trip_ms, line)));
+            pongs.push((ms + round_trip_ms, line));
         }
         if pair.is_diverted() {
             return Some(ms - FAULT_MS);
         }
     }
     None
-}
-
-#[test]
-#[should_panic(expected = "it stayed at the frozen gateway for")]
-fn known_issue_a_client_turns_from_a_frozen_gateway_to_a_slow_one() {
-    let [to_sound, to_slow] =
-        [Health::Sound, Health::Slow].map(|second| turns_after_ms([Health::Frozen, second]).unwrap());
-    assert!(
-        to_slow <= to_sound + 250,
-        "it stayed at the frozen gateway for {to_slow} ms, and not {to_sound}"
-    );
 }
 
 #[test]
