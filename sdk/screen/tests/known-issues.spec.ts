@@ -7,6 +7,7 @@ import { expect, test } from "@playwright/test";
 import Big from "big.js";
 import type { api } from "tidewater-perps";
 
+import { BadField, readAmount, tryReading } from "../src/trading/draft";
 import { estimate, openSizes, type Situation } from "../src/trading/estimate";
 import { eventsOf } from "../src/trading/events";
 import { reportFate, reportOutcome } from "../src/trading/reports";
@@ -90,4 +91,10 @@ fails("known_issue_several_removals_are_counted", /it says Cause: frozen. Cause:
   } as api.Record;
   const text = eventsOf([removal, removal], ACCOUNT, SENDER)[0]?.report.text;
   expect(text, `it says ${text}`).toContain("2");
+});
+
+fails("known_issue_a_negative_size_is_not_refused_for_its_commas", /it says .*no commas/, () => {
+  const refusal = tryReading(() => readAmount("size", "-1", "1"));
+  const text = refusal instanceof BadField ? refusal.message : refusal;
+  expect(text, `it says ${text}`).toMatch(/above 0|negative|sign/);
 });
