@@ -1,6 +1,7 @@
 //! Runs archived blocks again, away from any node: to check an archive, or to ready one for a restore.
 
 mod blocks;
+mod fates;
 mod ledgers;
 mod ordered;
 mod roll_forward;

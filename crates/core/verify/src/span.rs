@@ -7,12 +7,11 @@ use tidewater_archive::spans::Mark;
 use tidewater_archive::{Archive, Catalog, Kind, Piece, ReadError};
 use tidewater_runner::Replayer;
 use tidewater_runner::snapshot::Name;
+use tidewater_types::Height;
 use tidewater_types::disk::Files;
-use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::seal::Rules;
-use tidewater_types::{Height, UnixMillis};
 
-use crate::{VerifyError, verify};
+use crate::{VerifyError, fates};
 
 pub struct Span {
     pub archive: Archive,
@@ -27,7 +26,7 @@ pub struct Span {
 /// Fails if the archive has a gap, lacks its start or its end, or has a piece that does not follow from the one before.
 pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
     let span = Span::find(files, None, None)?;
-    span.check_fates()?;
+    fates::check_quickly(&span)?;
     let archive = span.archive;
     for kind in [Kind::Input, Kind::Records] {
         let header = |number| match kind {
@@ -145,7 +144,7 @@ impl Span {
     }
 
     /// Release 0.1.0 kept little input, and left blocks out. Since then nothing may be missing.
-    fn is_since_the_release(&self, number: u64) -> Result<bool, VerifyError> {
+    pub(crate) fn is_since_the_release(&self, number: u64) -> Result<bool, VerifyError> {
         match self.archive.replay(Height(number)) {
             Err(ReadError::Missing(..)) => Ok(false),
             replay => Ok(replay?.anchor.rules != Rules::V1),
@@ -160,60 +159,6 @@ impl Span {
             }
         }
         Ok(())
-    }
-
-    /// Fates are stored before their blocks' records. Under load a node leaves both out, and makes them again later, so
-    /// each gap in the records may explain one here. Only a replay shows whether it does.
-    fn check_fates(&self) -> Result<(), VerifyError> {
-        let catalog = &self.archive.catalog;
-        let (fates, records) = (catalog.held(Kind::Fates), catalog.held(Kind::Records));
-        let (Some(oldest), Some((newest, _))) =
-            (catalog.held(Kind::Input).first(), catalog.pieces(Kind::Records).next_back())
-        else {
-            return Ok(());
-        };
-        // The oldest may have been discarded, and 0.1.0 left some out.
-        let start = match oldest.start {
-            1 if self.is_since_the_release(1)? => 0,
-            number => fates
-                .first()
-                .map_or(u64::MAX, |it| it.start)
-                .max(self.archive.replay(Height(number))?.header.time),
-        };
-        let (start, mut end) = (start.max(self.stored.fates_end), fates.last().map_or(0, |last| last.end));
-        if let Some(name) = self.snapshots.iter().rfind(|name| name.height.number() < newest.start) {
-            let replayer = Replayer::load(&*self.archive.files, &name.file())?;
-            end = end.max(if replayer.engine().rules() == Rules::V1 {
-                0
-            } else {
-                replayer.runner.retired_until()
-            });
-        }
-        let explained = records.gaps(&(*self.numbers.start()..newest.end.max(*self.numbers.start()))).count();
-        let gaps: Vec<_> =
-            fates.gaps(&(start..end.max(start))).map(|gap| Piece::new(Kind::Fates, gap)).collect();
-        if gaps.len() > explained {
-            let names = Vec::from_iter(gaps.iter().map(|gap| gap.name()));
-            return Err(VerifyError::Mismatch(format!("{} is missing", names.join(" and "))));
-        }
-        let (Some(oldest), Some(newest)) = (gaps.first(), gaps.last()) else { return Ok(()) };
-        let (first, last) = match newest.end < shift(1) {
-            true => (self.block_at(oldest.start)?, self.block_at(newest.end + 2 * KEY_LIFETIME_MS)?),
-            // The clock has been set back, so a time does not say where its block is.
-            false => self.numbers.clone().into_inner(),
-        };
-        verify(self.archive.files.clone(), Some(Height(first)), Some(Height(last)), |_| {}).map(drop)
-    }
-
-    /// The number of the first block of this time or later, or else of the last.
-    fn block_at(&self, time: UnixMillis) -> Result<u64, VerifyError> {
-        let (mut first, mut last) = self.numbers.clone().into_inner();
-        while first < last {
-            let middle = first.midpoint(last);
-            let header = self.archive.any_header(middle)?.ok_or(VerifyError::Missing(Height(middle)))?;
-            if header.time < time { first = middle + 1 } else { last = middle }
-        }
-        Ok(first)
     }
 
     /// A node that discards its oldest blocks removes the genesis with them. One with a mark has left them to the store.

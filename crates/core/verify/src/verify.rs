@@ -4,7 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Fault, InputBytes, Kind, Piece, Ranges, ReadError};
+use tidewater_archive::{Archive, Fault, InputBytes, Kind, Piece, ReadError};
 use tidewater_rules::SwitchError;
 use tidewater_runner::snapshot::{LoadError, Name};
 use tidewater_runner::{ReplayError, Replayer, Sealed};
@@ -13,6 +13,7 @@ use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Files;
 
 use crate::blocks::check_link;
+use crate::fates::{self, Owed};
 use crate::ledgers::Ledgers;
 use crate::ordered::OrderCheck;
 use crate::roll_forward::check_file;
@@ -113,7 +114,7 @@ fn verify_listed(
     progress: &mut dyn FnMut(&Verified),
 ) -> Result<Verified, VerifyError> {
     let is_whole = from.is_none() && to.is_none();
-    let Span { archive, names, snapshots, numbers, stored } = Span::find(files, from, to)?;
+    let span @ Span { archive, names, snapshots, numbers, stored } = &Span::find(files, from, to)?;
     let (from, to) = (Height(*numbers.start()), Height(*numbers.end()));
     let leads_to_from = |first: &u64| {
         *first <= from.number() && archive.catalog.covers(Piece::new(Kind::Input, *first..from.number() + 1))
@@ -122,7 +123,7 @@ fn verify_listed(
         snapshots.iter().map(|name| name.height.number() + 1).rfind(leads_to_from).unwrap_or(from.number());
 
     let verified = Verified { goal: to.number(), ..Verified::default() };
-    let mut checker = Checker { archive: &archive, replaying: None, verified, retired: Ranges::new() };
+    let mut checker = Checker { archive, replaying: None, verified, owed: Owed::default() };
     for number in first..=to.number() + 1 {
         if let Ok(at) = snapshots.binary_search_by_key(&(number - 1), |name| name.height.number()) {
             checker.meet_snapshot(snapshots[at])?;
@@ -133,7 +134,10 @@ fn verify_listed(
         }
     }
     checker.stop_replaying()?;
-    checker.check_fates(from.number() == 1, stored.fates_end)?;
+    checker.owed.check(&archive.catalog, from.number() == 1, stored.fates_end)?;
+    if is_whole {
+        fates::explained_gaps(span)?;
+    }
     let is_wanted =
         |name: &&String| is_whole || Piece::parse(name).is_some_and(|piece| checker.is_near(piece));
     names.iter().filter(is_wanted).try_for_each(|name| match check_file(&*archive.files, name) {
@@ -152,8 +156,7 @@ struct Checker<'a> {
     archive: &'a Archive,
     replaying: Option<(Ledgers, OrderCheck, Replayer)>,
     verified: Verified,
-    /// The creation times of the keys whose fates should be here.
-    retired: Ranges,
+    owed: Owed,
 }
 
 impl Checker<'_> {
@@ -216,10 +219,8 @@ impl Checker<'_> {
                 sealed => sealed?,
             };
         order.check(&replay).map_err(|cause| VerifyError::Mismatch(format!("block {at}: {cause}")))?;
-        // Fates are stored before records. A copy that was made meanwhile may have the newest records alone.
-        let newest = self.archive.catalog.pieces(Kind::Records).next_back();
-        if stored.is_some() && newest.is_some_and(|(piece, _)| at.number() < piece.start) {
-            self.retired.extend(retired.iter().map(|keys| keys.created()).filter(|times| !times.is_empty()));
+        if stored.is_some() {
+            self.owed.add(&self.archive.catalog, at.number(), retired.iter().map(|keys| keys.created()));
         }
         ledgers.add(&block).map_err(VerifyError::Mismatch)?;
         self.verified.messages += u64::from(block.header.executed) + u64::from(block.header.duplicates);
@@ -235,20 +236,10 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// The oldest fates may have been discarded, unless the archive `has_first_block`. The store has those before `stored_end`.
-    fn check_fates(&self, has_first_block: bool, stored_end: u64) -> Result<(), VerifyError> {
-        let held = self.archive.catalog.held(Kind::Fates);
-        let oldest = held.first().filter(|_| !has_first_block).map_or(0, |first| first.start).max(stored_end);
-        match self.retired.iter().flat_map(|times| held.gaps(times)).find(|gap| gap.end > oldest) {
-            Some(gap) => Err(VerifyError::Mismatch(format!("{} is missing", Piece::new(Kind::Fates, gap)))),
-            None => Ok(()),
-        }
-    }
-
     /// Whether it holds some of the blocks that were checked, or keys that they retired.
     fn is_near(&self, piece: Piece) -> bool {
         match piece.kind {
-            Kind::Fates => self.retired.overlaps(&piece.range()),
+            Kind::Fates => self.owed.0.overlaps(&piece.range()),
             _ => {
                 piece.start <= self.verified.last.height.number() && self.verified.first.number() < piece.end
             }

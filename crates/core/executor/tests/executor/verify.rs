@@ -170,6 +170,30 @@ fn the_quick_check_of_a_backup_finds_missing_fates_too() {
     }
 }
 
+/// A node may be killed after it has written any number of fates ahead of their records.
+#[test]
+fn the_quick_check_and_a_replay_agree_whichever_of_the_last_files_are_gone() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(12_000, 1);
+    let [fates, records, snapshots] = ["fates", "records", "snapshot"].map(|it| world.files(executor(0), it));
+    let disk = world.kill(executor(0));
+    let passes = |lost: &[&String]| {
+        let disk = disk.copy();
+        lost.iter().for_each(|name| remove(&disk, name));
+        let passes = check(&disk, None, None).is_ok();
+        assert_eq!(tidewater_verify::check_span(Arc::new(disk)).is_ok(), passes, "{lost:?}");
+        passes
+    };
+    let (fates, records) = (&fates[fates.len() - 3..], &records[records.len() - 2..]);
+    assert!(!passes(&[&records[1], &fates[1]]));
+    assert!(passes(&[&records[1]]) && passes(&[&records[1], &fates[1], &fates[2]]));
+    for choice in 0..1 << 7 {
+        let last = fates.iter().chain(records).chain(&snapshots[snapshots.len() - 2..]);
+        let chosen = last.enumerate().filter(|(bit, _)| choice >> bit & 1 == 1);
+        passes(&Vec::from_iter(chosen.map(|(_, name)| name)));
+    }
+}
+
 #[test]
 fn damage_to_any_one_file_is_found() {
     let mut world = World::with_venue_under(Rules::V3, 1, frequent());
