@@ -7,7 +7,9 @@ tests, the existing workloads, the audit, and the tests of the DAG, marks, quota
 | where | what was lost | what would restore it |
 |---|---|---|
 | The engine's `equivalence.rs` and `sentences.rs` | The traffic changed, so pinned seeds may miss their cases | Script the cases, or assert that they are reached |
-| `a_fills_cursor`, and the test of two forced starts | They no longer cover rivals in one epoch | A case with a false `--after-epoch` |
 | The two `known_issue_a_rare_seed` tests | New messages moved their seeds, which no longer fail, and a search of 10 minutes on 12 busy cores found no others | A search of about 30,000 seeds |
+
+Two tests that had stopped covering rivals in one epoch are back: `known_issue_a_fills_cursor_is_taken_by_a_rival_that_has_given_the_same_one`, and
+`the_nodes_of_two_forced_starts_by_different_survivors_in_one_epoch_never_link`, which plans twice with a false `--after-epoch`.
 
 [A later reading](second-reading-of-rules-6.md) covers the changes since.

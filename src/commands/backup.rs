@@ -194,9 +194,9 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
 
 pub fn restore(RestoreArgs { backup, dir, archive_only, after_epoch }: RestoreArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
-    let used = after_epoch.highest_taken(&cluster)?;
+    let taken = after_epoch.taken(&cluster)?;
     let Restored { epoch, height, is_cut, planned, nodes, discarded } =
-        backup::restore(&cluster, &backup, archive_only, used)?;
+        backup::restore(&cluster, &backup, archive_only, taken)?;
     print(format_args!("Epoch {epoch} begins from this backup, which reaches block {height}."))?;
     if is_cut {
         print("Its logs hold no more than that in full, so later commits are left out.")?;

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Folder, Store};
 use tidewater_monitor::Sample;
-use tidewater_node::{force_start, planning};
+use tidewater_node::force_start::{self, Lost, Part};
+use tidewater_node::planning::{self, Taken};
 use tidewater_types::{Epoch, NodeId, REPLICAS, ReplicaId};
 
 use super::table::print;
@@ -21,6 +22,9 @@ pub struct ForceArgs {
     #[arg(long, value_name = "REPLICAS", num_args = 0.., value_delimiter = ',',
           value_parser = clap::value_parser!(u8).range(..REPLICAS as i64))]
     lost: Option<Vec<u8>>,
+    /// On the host of a lost replica that says it is ahead of the survivors: give up what only it holds
+    #[arg(long)]
+    discard: bool,
     /// The operator's folder first, and then each replica's host's. For `tidewater up`, its folder
     #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
@@ -45,18 +49,21 @@ pub struct AfterEpoch {
 
 impl AfterEpoch {
     /// For a new plan. A cluster file or a backup cannot say, since it may be an old copy.
-    pub fn highest_taken(&self, cluster: &ClusterFile) -> Result<Epoch> {
+    pub fn taken(&self, cluster: &ClusterFile) -> Result<Taken> {
         let given = self.after_epoch.map(Epoch);
         if !planning::plans_here(cluster) {
             ensure!(
                 given.is_none(),
                 "`--after-epoch` is for the operator's folder. Copy its cluster.toml here"
             );
-            return Ok(Epoch(0));
+            return Ok(Taken::default());
         }
+        let told = given.unwrap_or_default();
         match newest_stored_epoch(cluster) {
-            Ok(stored) => Ok(stored.max(given.unwrap_or_default())),
-            Err(_) if given.is_some() || planning::has_run_here(cluster) => Ok(given.unwrap_or_default()),
+            Ok(seen) => Ok(Taken { seen, told }),
+            Err(_) if given.is_some() || planning::has_run_here(cluster) => {
+                Ok(Taken { seen: Epoch(0), told })
+            }
             Err(cause) => bail!(
                 "{cause:#}, so nothing here knows which epochs are taken. Add `--after-epoch N`, where N is the highest \
                  height that any client or node has seen, without its last 12 digits. It is {} if this cluster file is \
@@ -78,18 +85,17 @@ pub fn ask_primaries(cluster: &ClusterFile) -> Sample {
     Sample::of(cluster, &Vec::from_iter(ReplicaId::all().map(NodeId::Primary)), PEER_PATIENCE)
 }
 
-pub fn force_start(ForceArgs { lost, dir, after_epoch }: ForceArgs) -> Result<ExitCode> {
+pub fn force_start(ForceArgs { lost, discard, dir, after_epoch }: ForceArgs) -> Result<ExitCode> {
+    let word = if discard { Lost::Discarded } else { Lost::Compared };
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
     let (cluster, here) = match (planning::plans_here(&cluster), lost) {
         (true, None) => bail!(
             "name the replicas whose data is gone, as in `--lost 2,5,6`. With none, give `--lost` alone"
         ),
         (false, Some(_)) => bail!("`--lost` is for the operator's folder. Copy its cluster.toml here"),
-        (false, None) => {
-            after_epoch.highest_taken(&cluster).and_then(|_| force_start::carry_out(&cluster))?
-        }
+        (false, None) => after_epoch.taken(&cluster).and_then(|_| force_start::carry_out(&cluster, word))?,
         (true, Some(lost)) => {
-            let used = after_epoch.highest_taken(&cluster)?;
+            let taken = after_epoch.taken(&cluster)?;
             if let Some(history) = ask_primaries(&cluster).trading_history(cluster.plan()) {
                 bail!(
                     "four replicas are caught up in epoch {}, so the venue needs no forced start. To give that history up, \
@@ -97,7 +103,7 @@ pub fn force_start(ForceArgs { lost, dir, after_epoch }: ForceArgs) -> Result<Ex
                     history.epoch
                 );
             }
-            force_start::plan(&cluster, &Vec::from_iter(lost.into_iter().map(ReplicaId)), used)?
+            force_start::plan(&cluster, &Vec::from_iter(lost.into_iter().map(ReplicaId)), taken, word)?
         }
     };
     let plan = cluster.plan();
@@ -106,10 +112,17 @@ pub fn force_start(ForceArgs { lost, dir, after_epoch }: ForceArgs) -> Result<Ex
         "Epoch {} begins from the data of replicas {survivors:?}, and waits for each.",
         plan.epoch
     ))?;
-    for replica in &here {
-        let fate = match plan.survivors.contains(replica.index()) {
-            true => "keeps its data",
-            false => "is lost, so it sets aside any earlier data and takes part as an empty replica",
+    for (replica, part) in &here {
+        let fate = match part {
+            Part::Survivor => "keeps its data",
+            Part::Empty => "is lost, and brings no earlier data",
+            Part::Lost(Lost::Compared) => {
+                "is named as lost, but has data. It sets that aside only if the survivors have all of it. If not, \
+                 `tidewater status` says what they lack"
+            }
+            Part::Lost(Lost::Discarded) => {
+                "is lost. It sets its data aside once it has heard the survivors, and logs what they lack"
+            }
         };
         print(format_args!("Replica {replica} {fate}. Start its nodes."))?;
     }

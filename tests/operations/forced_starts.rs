@@ -14,13 +14,13 @@ const FOLLOWER: NodeId = NodeId::Follower(FollowerId(0));
 
 impl Deployment {
     /// Deletes the data and the marks on the host of a stopped node.
-    fn wipe(&self, node: NodeId) {
+    pub fn wipe(&self, node: NodeId) {
         let folders = ["data", "marks"].map(|name| self.folder_of(node).path().join(name));
         folders.iter().filter(|it| it.exists()).for_each(|it| fs::remove_dir_all(it).unwrap());
     }
 
     /// Starts these replicas, the gateway and the follower, and waits until just those are ready.
-    fn trade_with(&mut self, replicas: &[u8]) {
+    pub fn trade_with(&mut self, replicas: &[u8]) {
         self.start(|node| node.replica().is_none() || in_replicas(replicas)(node));
         await_status(self.dir.path(), |status| status["ready_nodes"] == 4 * replicas.len() + 2);
     }
@@ -70,6 +70,53 @@ fn machines_of_a_forced_start_that_was_given_up_take_in_no_empty_replica_and_no_
     await_status(&dir, all_agree);
     assert_eq!(venue.account().0, "107");
     assert!(venue.folder_of(primary(0)).data(primary(0)).join("discarded-epoch-1").exists());
+}
+
+#[test]
+fn the_nodes_of_two_forced_starts_by_different_survivors_in_one_epoch_never_link() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    let saved = fs::read(dir.join("cluster.toml")).unwrap();
+    venue.await_marks();
+    // Replica 2 is left with the first history, in which a deposit was made.
+    for (survivor, new, deposit, balance) in [(0, [2, 3, 4], 50, "150"), (1, [3, 4, 5], 7, "107")] {
+        venue.stop(|_| true);
+        new.map(primary).into_iter().chain([GATEWAY]).for_each(|node| venue.wipe(node));
+        // Each is planned with `--after-epoch 0`, in a copy of the operator's folder from before both.
+        fs::write(dir.join("cluster.toml"), &saved).unwrap();
+        fs::remove_file(dir.join(".restored-in-epoch-1")).ok();
+        venue.force(&[survivor], &new);
+        venue.trade_with(&[&[survivor], &new[..]].concat());
+        venue.deposit(deposit);
+        let (found, height) = venue.account();
+        assert_eq!((found.as_str(), height.epoch()), (balance, Epoch(1)));
+    }
+    venue.hand_out(in_replicas(&[2]));
+    assert!(
+        fail(venue.folder_of(primary(2)).path(), "force-start").contains("in another history, of epoch 1")
+    );
+    venue.start(in_replicas(&[2]));
+    venue.await_problem("epoch 1 of another restore or forced start");
+    venue.deposit(1);
+    assert_eq!(venue.account().0, "108");
+
+    venue.stop(in_replicas(&[2]));
+    venue.wipe(primary(2));
+    venue.start(in_replicas(&[2]));
+    await_status(&dir, |status| status["ready_nodes"] == 5 * 4 + 2);
+}
+
+#[test]
+fn a_word_that_is_far_above_every_known_epoch_is_refused_and_uses_none_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _) = (dir.path(), init(dir.path(), [0, 1, 2, 3, 4, 5, 6]));
+    let force = |after: u16| format!("force-start --lost 4,5,6 --after-epoch {after}");
+    for after in [101, 1_023, 1_500] {
+        assert!(fail(dir, &force(after)).contains("more than 100 above epoch 0"), "{after}");
+    }
+    assert!(succeed(dir, &force(0)).starts_with("Epoch 1 "));
+    assert!(succeed(dir, &force(101)).starts_with("Epoch 102 "));
+    assert!(succeed(dir, &force(102)).starts_with("Epoch 103 "));
 }
 
 #[test]

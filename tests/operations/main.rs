@@ -17,6 +17,7 @@ mod guides;
 mod history;
 #[path = "../last_release/mod.rs"]
 mod last_release;
+mod lost_replicas;
 mod mock_store;
 mod moves;
 mod power;

@@ -6,7 +6,7 @@
 //! 1. Each survivor is *held*: it says and takes nothing until every other has greeted it with data of the same epoch. So no
 //!    chain spreads from a history that the operator did not mean, and the start leaves no survivor out.
 //! 2. A survivor with the best chain is elected by any four, and its first anchor seals a block in the planned epoch. That uses
-//!    the operator's word up.
+//!    the operator's word up. None is elected while a lost replica in reach is [comparing](crate::Comparison) its data with theirs.
 //! 3. If that term fails before four have caught up, the epoch may hold commits, and an empty replica may be one that has lost
 //!    them. So the next needs four that have forgotten nothing. Failing those, the operator plans another epoch.
 
@@ -90,11 +90,23 @@ pub(crate) fn may_force(ballots: &[Option<Ballot>], view: &View) -> bool {
         ballot.is_some_and(|it| it.standing != Standing::Blank || it.incarnation == *member)
     };
     let sound = ballots.iter().zip(view.chain.tip().members).filter(has_forgotten_nothing);
-    is_first_try(view) || is_interrupted(view) && sound.count() >= QUORUM
+    is_first_try(view) && comparing(view).next().is_none() || is_interrupted(view) && sound.count() >= QUORUM
+}
+
+/// The replicas in reach that are named as lost, and may have more than the survivors.
+fn comparing(view: &View) -> impl Iterator<Item = ReplicaId> {
+    let has_not_entered =
+        |it: &ReplicaId| view.forcing.sources[it.index()] > Some(view.history.lineage.epoch);
+    ReplicaId::all().filter(has_not_entered).filter(|&it| view.peers.is_linked(it))
+}
+
+/// Whether every replica has spoken whose data the start must not leave out.
+pub(crate) fn has_heard_all(now_us: Micros, view: &View) -> bool {
+    awaited(now_us, view) == Replicas::NONE && comparing(view).next().is_none()
 }
 
 /// The survivors that are out of reach.
-pub(crate) fn awaited(now_us: Micros, view: &View) -> Replicas {
+fn awaited(now_us: Micros, view: &View) -> Replicas {
     let heard = view.peers.heard(now_us).map(|it| it.author).chain([view.me]);
     view.history.plan.survivors - heard.map(ReplicaId::index).collect()
 }
@@ -109,6 +121,11 @@ pub(crate) fn complaint(now_us: Micros, view: &View) -> Option<String> {
         ));
     } else if history.lineage.begun || history.plan.survivors == Replicas::NONE {
         return None;
+    } else if let Some(other) = comparing(view).next() {
+        return Some(format!(
+            "{}, which is named as lost and has data. It says what it waits for",
+            NodeId::Primary(other)
+        ));
     }
     let epoch = history.plan.epoch;
     Some(match awaited(now_us, view).iter().next() {

@@ -60,6 +60,7 @@ mod catch_up;
 mod chain;
 mod clock;
 mod commits;
+mod comparison;
 mod custody;
 mod deadline;
 mod divergence;
@@ -96,5 +97,6 @@ mod upgrading;
 mod view;
 
 pub use chain::Record;
+pub use comparison::{Comparison, Excess, Verdict};
 pub use primary::Primary;
 pub use upgrading::FinalizeError;

@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_types::batch::{LaneId, Tip};
-use tidewater_types::dag::{Anchor, Replicas, Standing};
+use tidewater_types::dag::{Anchor, Standing};
 use tidewater_types::disk::Disk;
 use tidewater_types::{Micros, QUORUM};
 
@@ -83,7 +83,7 @@ impl Primary {
                 && others.clone().all(|it| it.gossip.has_workers)
                 && self.has_workers(now_us)
                 && !view.may_trail_a_snapshot
-                && forcing::awaited(now_us, view) == Replicas::NONE
+                && forcing::has_heard_all(now_us, view)
                 && self.feed.snapshot() >= self.snapshot_needed()
         };
         let Some(index) = view.unheld.filter(is_settled) else {

@@ -165,6 +165,12 @@ impl Plan {
         Lineage { epoch: self.epoch, plan: self.id, since: self.epoch, tag: self.tag, ..Lineage::default() }
     }
 
+    /// How a primary greets that is named as lost, while it compares its data with the survivors'. It links to the primaries of
+    /// this history, and no node follows it there.
+    pub fn comparing(self) -> Lineage {
+        Lineage { since: self.epoch.next(), ..self.lineage() }
+    }
+
     /// Whether a node that stands there may be of the venue.
     pub fn admits(self, theirs: Lineage) -> bool {
         let is_unplanned = !self.is_exact && theirs.plan == self.id && theirs.epoch > self.epoch;
@@ -210,6 +216,11 @@ impl Lineage {
         self.since < self.epoch && !self.begun
     }
 
+    /// Whether this is the greeting of a node that has not entered the epoch which it names. See [`Plan::comparing`].
+    pub fn is_comparing(self) -> bool {
+        self.since > self.epoch
+    }
+
     /// Where `me` stands once it has read `plan`. A node with a past stays where it is until that history has begun, so a plan
     /// which is never carried out takes no data away. A gateway or a relay has none to lose, and stops serving at once.
     pub fn under(self, plan: Plan, me: NodeId, has_data: bool) -> Self {
@@ -248,8 +259,7 @@ impl Lineage {
         }
         let afresh = Self { since: theirs.epoch, is_live: false, ..theirs };
         match (me, peer) {
-            // With such a `since`, a node of 0.5.0 says that it is only looking at that epoch.
-            _ if theirs.epoch <= self.epoch || theirs.since > theirs.epoch => self,
+            _ if theirs.epoch <= self.epoch || theirs.is_comparing() => self,
             // A worker goes where its primary goes, and keeps its data if that kept its own.
             (NodeId::Worker(own, _), NodeId::Primary(replica)) if own == replica => {
                 if theirs.since <= self.epoch { Self { since: self.since, ..afresh } } else { afresh }

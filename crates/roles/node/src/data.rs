@@ -21,7 +21,8 @@ const EPOCH_PREFIX: &str = "epoch-";
 const RULES_PREFIX: &str = "needs-rules-";
 /// It is no content, so no backup copies it and no epoch sets it aside.
 const ARCHIVE_MARK: &str = ".archive";
-/// A primary or a worker found its folder new, and has not caught up since. Its real disk may only be unmounted. It is no content.
+/// A primary or a worker found its folder new, or a primary set its data aside, and has not caught up since. Its real disk may only
+/// be unmounted. It is no content.
 const STARTED_EMPTY: &str = ".started-empty";
 pub(crate) const DISCARDED_PREFIX: &str = "discarded-epoch-";
 /// Files gather here on their way to a `discarded-epoch-` folder, so that a crash splits nothing.
@@ -99,11 +100,16 @@ impl Data {
 
     /// Makes the folder fit `lineage`: data that the epoch may have discarded is moved out of the way.
     pub(crate) fn enter(&self, lineage: Lineage) -> Result<()> {
-        let held = self::lineage(&self.path)?;
-        if held.epoch < lineage.since || held.epoch == lineage.epoch && held.plan != lineage.plan {
+        if self.is_undone_by(lineage)? {
             self.discard()?;
         }
         self.mark(lineage)
+    }
+
+    /// Whether a node that stands at `lineage` has no use for what the folder holds.
+    pub(crate) fn is_undone_by(&self, lineage: Lineage) -> Result<bool> {
+        let held = self::lineage(&self.path)?;
+        Ok(held.epoch < lineage.since || held.epoch == lineage.epoch && held.plan != lineage.plan)
     }
 
     pub(crate) fn mark(&self, lineage: Lineage) -> Result<()> {
@@ -146,6 +152,16 @@ impl Data {
 /// See [`STARTED_EMPTY`].
 pub(crate) fn empty_start_mark(folder: &Path) -> PathBuf {
     folder.join(STARTED_EMPTY)
+}
+
+/// The folder in `folder` that was set aside last, if there is one.
+pub(crate) fn last_discarded(folder: &Path) -> Option<PathBuf> {
+    let order = |name: &String| {
+        let epoch: u16 = name.strip_prefix(DISCARDED_PREFIX)?.split('-').next()?.parse().ok()?;
+        Some((epoch, name.len()))
+    };
+    let names = names(folder).ok()?.into_iter().filter(|name| order(name).is_some());
+    Some(folder.join(names.max_by_key(order)?))
 }
 
 /// Marks the folder of an archive. Fails if a follower that is none has that mark, since it would delete old blocks.

@@ -149,7 +149,7 @@ impl Driver {
         epochs: Epochs,
     ) -> Result<(Self, Remote)> {
         let mut net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
-        net.set_lineage(epochs.lineage);
+        net.set_lineage(epochs.greeting());
         let (sender, requests) = bounded(MAX_REQUESTS);
         let following = Following::new(cluster, node, net.tls().clone());
         let (watched, tls) = (following.cluster.subscribe(), following.tls.subscribe());
@@ -168,7 +168,7 @@ impl Driver {
                 node,
                 net,
                 out: Outbox::default(),
-                greeting: epochs.lineage,
+                greeting: epochs.greeting(),
                 epochs,
                 hint: None,
                 greeted: BTreeMap::new(),
@@ -299,7 +299,8 @@ impl Driver {
         // Two that enter an epoch together stay linked, and do not greet again.
         self.greeted.retain(|&peer, _| !self.net.is_linked(peer));
         if let Some(waiting_for) = &mut status.waiting_for {
-            let stranger = other_history(self.epochs.lineage, self.epochs.plan, &self.greeted);
+            let stranger = other_history(self.epochs.lineage, self.epochs.plan, &self.greeted)
+                .filter(|_| self.epochs.lost.is_none());
             for hint in self.hint.clone().into_iter().chain(stranger) {
                 *waiting_for = format!("{waiting_for}. {hint}");
             }
@@ -364,6 +365,9 @@ fn thread_cpu_us() -> Micros {
 
 fn other_history(mine: Lineage, plan: Plan, greeted: &BTreeMap<NodeId, Lineage>) -> Option<String> {
     let (peer, theirs) = greeted.iter().find(|(_, theirs)| !mine.is_with(**theirs))?;
+    if theirs.is_comparing() {
+        return Some(format!("{peer} has yet to enter epoch {}, and says what it waits for", theirs.epoch));
+    }
     let differs = match theirs.epoch == mine.epoch {
         true => " of another restore or forced start".to_owned(),
         false => format!(", and this node in {}", mine.epoch),

@@ -23,6 +23,7 @@ use tidewater_types::{Epoch, NodeId, ReplicaId};
 
 use crate::data::{self, Data};
 use crate::driver::Driver;
+use crate::force_start::Lost;
 use crate::marks::Marks;
 use crate::shutdown::{Draining, Shutdown};
 use crate::stop::Stop;
@@ -36,6 +37,8 @@ pub(crate) struct Epochs {
     pub lineage: Lineage,
     /// As the cluster file now says.
     pub plan: Plan,
+    /// Set for a primary that `plan` names as lost, while it keeps its earlier data.
+    pub lost: Option<Lost>,
     /// See [`data::empty_start_mark`]. `None` once that is gone.
     pub empty_start: Option<PathBuf>,
     /// A primary has one while its log is whole. Any other node has, if it knew of the venue's when it started.
@@ -61,20 +64,19 @@ impl Epochs {
             data.iter().try_fold(false, |any, it| it.is_empty().map(|is_empty| any || !is_empty))?;
         let keeps_a_log = matches!(nodes[0], NodeId::Primary(_) | NodeId::Worker(..));
         let empty_start = data.first().filter(|_| keeps_a_log).map(|it| data::empty_start_mark(&it.path));
-        if let Some(mark) = &empty_start
-            && data[0].is_new()?
-        {
-            File::create(mark).with_context(|| format!("cannot write {}", mark.display()))?;
-        }
         // What it takes from the file is not marked until that has begun, so a corrected file takes a gateway back.
         let plan = cluster.plan();
         let mut lineage = marks.lineage_with(&*data)?.under(plan, nodes[0], has_data);
-        data.iter().try_for_each(|data| data.enter(lineage))?;
-        // Its greeting then tells the others, so that a new machine among them begins no venue either.
-        if matches!(nodes[0], NodeId::Primary(_))
-            && !lineage.is_born()
-            && Marks::has_traded_as_another(cluster, nodes[0])
+        let is_primary = matches!(nodes[0], NodeId::Primary(_));
+        if let Some(mark) = &empty_start
+            && (data[0].is_new()? || is_primary && data[0].is_undone_by(lineage)?)
         {
+            File::create(mark).with_context(|| format!("cannot write {}", mark.display()))?;
+        }
+        data.iter().try_for_each(|data| data.enter(lineage))?;
+        let lost = if lineage.epoch < plan.epoch { marks.lost_in(plan)? } else { None };
+        // Its greeting then tells the others, so that a new machine among them begins no venue either.
+        if is_primary && !lineage.is_born() && Marks::has_traded_as_another(cluster, nodes[0]) {
             lineage.begun = true;
             marks.set_lineage(lineage).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
@@ -87,6 +89,7 @@ impl Epochs {
                 data: data.clone(),
                 lineage,
                 plan,
+                lost: lost.filter(|_| node == nodes[0]),
                 empty_start: empty_start.clone().filter(|mark| node == nodes[0] && mark.exists()),
                 has_a_past: lineage.begun,
                 unplanned: UnplannedEpochs::default(),
@@ -98,7 +101,15 @@ impl Epochs {
     }
 
     pub(crate) fn greeting(&self) -> Lineage {
-        Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage }
+        match self.lost {
+            Some(_) => self.plan.comparing(),
+            None => Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage },
+        }
+    }
+
+    /// Other primaries' greetings since the last call.
+    pub(crate) fn take_greetings(&mut self) -> impl Iterator<Item = (ReplicaId, Lineage)> {
+        self.unread.drain(..)
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
@@ -118,8 +129,9 @@ impl Epochs {
 
     /// Takes in a new cluster file, and fails likewise.
     pub(crate) fn follow_plan(&mut self, plan: Plan) -> Result<()> {
-        self.plan = plan;
-        if !self.data.is_empty() {
+        if std::mem::replace(&mut self.plan, plan) != plan && self.lost.is_some() {
+            return Err(Stop::Restart(plan.epoch).into());
+        } else if !self.data.is_empty() {
             return Ok(());
         }
         // A gateway or a relay may be here only by the file before. One whose marks cannot be read goes by what it remembers.
@@ -132,6 +144,12 @@ impl Epochs {
         if let Some(Err(error)) = self.empty_start.take().map(fs::remove_file) {
             tracing::warn!(%error, "cannot remove the mark of an empty start");
         }
+    }
+
+    /// Restarts a lost replica's primary in the planned epoch, which sets the replica's data aside.
+    pub(crate) fn start_empty(&self) -> Result<()> {
+        self.marks.set_empty_in(self.plan)?;
+        Err(Stop::Restart(self.plan.epoch).into())
     }
 
     fn start_afresh(&self, lineage: Lineage) -> Result<()> {
@@ -147,7 +165,7 @@ impl Epochs {
     fn inform(&mut self, primary: &mut Primary, has_traded: bool) {
         let begun = self.lineage.begun || has_traded && self.lineage.epoch == Epoch(0);
         primary.note_history(Lineage { begun, ..self.lineage }, self.plan);
-        self.unread.drain(..).for_each(|(peer, theirs)| primary.note_greeting(peer, theirs));
+        self.take_greetings().for_each(|(peer, theirs)| primary.note_greeting(peer, theirs));
     }
 
     /// Takes in what a primary's turn has changed.

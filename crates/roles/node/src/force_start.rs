@@ -1,8 +1,10 @@
 //! `tidewater force-start`.
 //!
 //! In the operator's folder it chooses the new epoch, and writes that and the survivors into the cluster file. In a host's folder it
-//! marks each primary there as being in that epoch, with its data or without. Workers follow their primaries. No data is touched
-//! until a node starts.
+//! marks each primary there as being in that epoch, with its data or without. Workers follow their primaries. A replica that is
+//! named as lost and has data stays where it is, until it has started and compared that with the survivors'.
+
+mod lost;
 
 use std::path::Path;
 
@@ -15,10 +17,12 @@ use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
 use tidewater_types::{Epoch, Micros, NodeId, ReplicaId};
 
+pub use self::lost::Lost;
+pub(crate) use self::lost::compare;
 use crate::data::{self, Data};
 use crate::driver::Driver;
 use crate::marks::Marks;
-use crate::planning::{self, hand_over, nodes_here};
+use crate::planning::{self, Taken, hand_over, nodes_here};
 use crate::stop::Stop;
 
 const ASK_AGAIN_US: Micros = 3_000_000;
@@ -31,13 +35,23 @@ struct Stopped {
     data: Data,
     marks: Marks,
     lineage: Lineage,
+    /// Of its executor too.
+    has_data: bool,
+}
+
+/// What becomes of a replica on whose host the plan is carried out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    Survivor,
+    Empty,
+    Lost(Lost),
 }
 
 /// The cluster file that has the plan, and the replicas of this folder for which it was carried out.
-pub type Forced = (ClusterFile, Vec<ReplicaId>);
+pub type Forced = (ClusterFile, Vec<(ReplicaId, Part)>);
 
-/// Plans a start without the `lost` replicas' data. Epochs up to `used` are known to be taken.
-pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], used: Epoch) -> Result<Forced> {
+/// Plans a start without the `lost` replicas' data. `word` is for the lost replicas that run from this folder.
+pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], taken: Taken, word: Lost) -> Result<Forced> {
     let survivors = Vec::from_iter(ReplicaId::all().filter(|it| !lost.contains(it)));
     ensure!(
         !survivors.is_empty(),
@@ -46,9 +60,13 @@ pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], used: Epoch) -> Result<Fo
     check_disks(cluster, survivors.iter().map(|it| it.index()).collect())?;
     let here = stopped_primaries(cluster)?;
     here.iter().filter(|it| survivors.contains(&it.replica)).try_for_each(Stopped::check_data)?;
-    let known = here.iter().map(|it| it.lineage.epoch).fold(used, Epoch::max);
+    ensure!(
+        word == Lost::Compared || here.iter().any(|it| lost.contains(&it.replica)),
+        "`--discard` is for the host of a lost replica"
+    );
+    let taken = here.iter().map(|it| it.lineage.epoch).fold(taken, Taken::and);
     let epoch = NamedEpoch {
-        number: planning::choose_epoch(cluster, known, Epoch::next)?,
+        number: planning::choose_epoch(cluster, taken, Epoch::next)?,
         id: planning::draw_id(),
         tag: 0,
         planned_ms: planning::time_of_plan(cluster),
@@ -56,11 +74,11 @@ pub fn plan(cluster: &ClusterFile, lost: &[ReplicaId], used: Epoch) -> Result<Fo
     };
     let cluster = ClusterFile { epoch: Some(epoch), ..cluster.clone() };
     cluster.save_for_all_hosts()?;
-    mark(cluster, &here)
+    mark(cluster, &here, word)
 }
 
 /// Carries out the cluster file's plan on a host.
-pub fn carry_out(cluster: &ClusterFile) -> Result<Forced> {
+pub fn carry_out(cluster: &ClusterFile, word: Lost) -> Result<Forced> {
     let (plan, path) = (cluster.plan(), cluster.folder.cluster_file());
     ensure!(plan.survivors.count() > 0, "{} names no forced start. {PLAN_FIRST}", path.display());
     check_disks(cluster, plan.survivors)?;
@@ -91,7 +109,7 @@ pub fn carry_out(cluster: &ClusterFile) -> Result<Forced> {
             );
         }
     }
-    mark(cluster.clone(), &here)
+    mark(cluster.clone(), &here, word)
 }
 
 /// Fails if a primary or a worker of the `survivors` has started here without its data. It may have copied older data since.
@@ -99,7 +117,21 @@ fn check_disks(cluster: &ClusterFile, survivors: Replicas) -> Result<()> {
     let survives = |node: &NodeId| node.replica().is_some_and(|it| survivors.contains(it.index()));
     for node in nodes_here(cluster).filter(survives) {
         let mark = data::empty_start_mark(&cluster.folder.data(node));
-        ensure!(!mark.exists(), "{}", advice(node, &mark));
+        if !mark.exists() {
+            continue;
+        }
+        let replica = node.replica().expect("it is a survivor's");
+        let executor = cluster.folder.data(NodeId::Executor(replica));
+        match data::last_discarded(&executor).filter(|_| node == NodeId::Primary(replica)) {
+            None => bail!("{}", advice(node, &mark)),
+            Some(aside) => bail!(
+                "replica {replica} is named as a survivor, but has set its data aside for an earlier plan, and not caught up \
+                 since. Plan the start with it lost. Its earlier blocks are in {0}: if no other replica has them, run \
+                 `tidewater backup FOLDER --from {0}`, and restore that. To go on with what it has fetched since, delete {1}",
+                aside.display(),
+                mark.display()
+            ),
+        }
     }
     Ok(())
 }
@@ -152,18 +184,21 @@ fn stopped_primaries(cluster: &ClusterFile) -> Result<Vec<Stopped>> {
         hand_over(cluster, node).context("cannot give the data folder to the owner of the host's folder")?;
         data.check_owner()?;
         let marks = Marks::of(&cluster.folder, node);
-        Ok(Stopped { replica, lineage: marks.lineage_with([&data])?, data, marks })
+        let archive = data::contents(&cluster.folder.data(NodeId::Executor(replica)));
+        let has_data = !data.is_empty()? || archive.is_ok_and(|files| !files.is_empty());
+        Ok(Stopped { replica, lineage: marks.lineage_with([&data])?, has_data, data, marks })
     };
     replicas.map(open).collect()
 }
 
-fn mark(cluster: ClusterFile, here: &[Stopped]) -> Result<Forced> {
+fn mark(cluster: ClusterFile, here: &[Stopped], word: Lost) -> Result<Forced> {
+    let mut parts = Vec::new();
     for primary in here {
-        primary.enter(cluster.plan())?;
+        parts.push((primary.replica, primary.enter(cluster.plan(), word)?));
         hand_over(&cluster, NodeId::Primary(primary.replica))
             .context("cannot give the marks to the owner of the host's folder")?;
     }
-    Ok((cluster, here.iter().map(|it| it.replica).collect()))
+    Ok((cluster, parts))
 }
 
 impl Stopped {
@@ -177,15 +212,19 @@ impl Stopped {
         Ok(())
     }
 
-    fn enter(&self, plan: Plan) -> Result<()> {
+    fn enter(&self, plan: Plan, word: Lost) -> Result<Part> {
+        let survives = plan.survivors.contains(self.replica.index());
         if self.lineage.is_with(plan.lineage()) {
-            Ok(())
-        } else if plan.survivors.contains(self.replica.index()) {
-            // An earlier plan may have called it lost by mistake. Its data is set aside only when it starts.
+            Ok(if survives { Part::Survivor } else { Part::Empty })
+        } else if survives {
+            // An earlier plan may have called it lost while its disk was not mounted.
             let since = self.lineage.since.min(data::lineage(&self.data.path)?.epoch);
-            self.marks.set_lineage(Lineage { since, ..self.lineage }.surviving_into(plan))
+            self.marks.set_lineage(Lineage { since, ..self.lineage }.surviving_into(plan))?;
+            Ok(Part::Survivor)
+        } else if self.has_data {
+            self.marks.set_lost_in(plan, word).map(|()| Part::Lost(word))
         } else {
-            self.marks.set_stored(0).and_then(|()| self.marks.set_lineage(plan.lineage()))
+            self.marks.set_empty_in(plan).map(|()| Part::Empty)
         }
     }
 }

@@ -7,12 +7,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tidewater_config::{ClusterFile, Folder};
-use tidewater_types::epoch::Lineage;
+use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
 use crate::data::{self, Data, get_name, set_name};
+use crate::force_start::Lost;
 
 const LINEAGE_PREFIX: &str = "epoch-";
+const LOST_PREFIX: &str = "lost-in-";
 const STORED_PREFIX: &str = "stored-";
 
 /// A folder of empty files, whose names say all.
@@ -65,6 +67,22 @@ impl Marks {
         self.sync()
     }
 
+    /// The node brings none of its data into that history.
+    pub(crate) fn set_empty_in(&self, plan: Plan) -> Result<()> {
+        self.set_stored(0).and_then(|()| self.set_lineage(plan.lineage()))
+    }
+
+    /// `None` unless `plan` names this replica as lost, and was carried out here while it had data.
+    pub(crate) fn lost_in(&self, plan: Plan) -> Result<Option<Lost>> {
+        let marked = self.get(LOST_PREFIX)?;
+        Ok([Lost::Compared, Lost::Discarded].into_iter().find(|&it| marked == Some(lost_name(plan, it))))
+    }
+
+    pub(crate) fn set_lost_in(&self, plan: Plan, lost: Lost) -> Result<()> {
+        self.set(LOST_PREFIX, &lost_name(plan, lost))?;
+        self.sync()
+    }
+
     fn sync(&self) -> Result<()> {
         let sync = |folder| File::open(folder)?.sync_all();
         let mut folders = self.0.ancestors().take(3).filter(|folder| !folder.as_os_str().is_empty());
@@ -92,4 +110,12 @@ impl Marks {
         let set = fs::create_dir_all(&self.0).and_then(|()| set_name(&self.0, prefix, rest));
         set.with_context(|| format!("cannot write to {}", self.0.display()))
     }
+}
+
+fn lost_name(Plan { epoch, id, .. }: Plan, lost: Lost) -> String {
+    let word = match lost {
+        Lost::Compared => "compared",
+        Lost::Discarded => "discarded",
+    };
+    format!("{epoch}-{id:08x}-{word}")
 }

@@ -17,6 +17,25 @@ use crate::marks::Marks;
 /// file may not know of it.
 const PLANNED_PREFIX: &str = ".restored-in-epoch-";
 
+/// How far the operator's word may lie above every epoch that is known of. The table of keys cannot span 1,024 epochs (see
+/// [`Height::since`](tidewater_types::Height::since)), and no epoch is ever taken back.
+const MOST_UNKNOWN_EPOCHS: u16 = 100;
+
+/// The epochs that are taken, besides those that the operator's folder knows of.
+#[derive(Clone, Copy, Default)]
+pub struct Taken {
+    /// The highest that a store, a backup or a node's folder shows.
+    pub seen: Epoch,
+    /// The highest, as the operator says.
+    pub told: Epoch,
+}
+
+impl Taken {
+    pub(crate) fn and(self, seen: Epoch) -> Self {
+        Self { seen: self.seen.max(seen), ..self }
+    }
+}
+
 /// The nodes whose certificates are in the cluster file's folder.
 pub(crate) fn nodes_here(cluster: &ClusterFile) -> impl Iterator<Item = NodeId> {
     cluster.nodes().filter(|&node| cluster.folder.certificate(node).exists())
@@ -45,10 +64,17 @@ pub(crate) fn draw_id() -> u32 {
     rand::random_range(1..=u32::MAX)
 }
 
-/// Takes the `next` epoch after `known` and after all that this folder has planned, so that none is chosen twice.
-pub(crate) fn choose_epoch(cluster: &ClusterFile, known: Epoch, next: fn(Epoch) -> Epoch) -> Result<Epoch> {
+/// Takes the `next` epoch after the `taken` ones and after all that this folder has planned, so that none is chosen twice.
+pub(crate) fn choose_epoch(cluster: &ClusterFile, taken: Taken, next: fn(Epoch) -> Epoch) -> Result<Epoch> {
     let own = cluster.folder.path().join(".");
-    let epoch = next(known.max(cluster.plan().epoch).max(last_planned(&own)?));
+    let Taken { seen, told } = taken.and(cluster.plan().epoch).and(last_planned(&own)?);
+    ensure!(
+        told.0 <= seen.0 + MOST_UNKNOWN_EPOCHS,
+        "`--after-epoch {told}` is more than {MOST_UNKNOWN_EPOCHS} above epoch {seen}, the highest that is known here. It takes a \
+         height without its last 12 digits, so a height of 12 digits or fewer gives 0. If the venue has really been in \
+         epoch {told}, this cluster file is old: copy the present one here from any host"
+    );
+    let epoch = next(seen.max(told));
     ensure!(epoch <= Epoch::LAST, "the venue has used all of its {} epochs", Epoch::LAST);
     note_planned(&own, epoch)?;
     Ok(epoch)

@@ -23,7 +23,7 @@ use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
 use crate::shutdown::Shutdown;
 use crate::stop::Stop;
-use crate::{Options, data, epochs, gateway, incarnation, roll_call};
+use crate::{Options, data, epochs, force_start, gateway, incarnation, roll_call};
 
 const MOST_ARCHIVES_DIALLED: usize = 3;
 
@@ -61,6 +61,10 @@ pub(crate) fn run(
     };
     match node {
         NodeId::Primary(replica) => {
+            if let Some(lost) = driver.epochs.lost {
+                let disk = disk(&mut driver).map(|disk| disk as Box<dyn Disk>);
+                return force_start::compare(replica, &layout, lost, disk, driver);
+            }
             let mut primary = Primary::open(replica, layout, incarnation(), disk(&mut driver)?)
                 .inspect_err(|error| note_failure(error, &mut driver))?;
             primary.call_an_outage_after(options.least_outage_us);
@@ -90,7 +94,7 @@ pub(crate) fn run(
             archivist::run((executor, archivist), bell, driver, shutdown)
         }
         NodeId::Worker(replica, shard) => {
-            crate::force_start::await_disk(node, replica, &mut driver)?;
+            force_start::await_disk(node, replica, &mut driver)?;
             let disk = disk(&mut driver)?;
             let watched = disk.background_queue();
             let worker = Worker::open(replica, shard, layout, incarnation(), disk)

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 
-use tidewater_archive::{Archive, Kind, Piece};
+use tidewater_archive::{Archive, Catalog, Kind, Piece, Whole, join_tail};
 use tidewater_runner::Runner;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, Height, Micros};
@@ -40,6 +40,7 @@ struct Folder {
     /// `None` if it has no sound snapshot of this venue.
     opened: OnceLock<Option<Opened>>,
     is_the_restored_backup: OnceLock<bool>,
+    reported: Once,
 }
 
 /// A folder's newest history. An operator may have copied its files among those of another.
@@ -79,6 +80,7 @@ impl Reclaim {
             source,
             opened: OnceLock::new(),
             is_the_restored_backup: OnceLock::new(),
+            reported: Once::new(),
         }));
     }
 
@@ -109,6 +111,7 @@ impl Reclaim {
             return true;
         }
         let now = (Kind::ALL.map(|kind| history.catalog().bytes(kind)), history.losses, height.epoch());
+        let is_in_a_new_epoch = self.tried.map_or(Epoch(0), |it| it.2) < height.epoch();
         if !self.folders.is_empty() && self.trying.is_none() && self.tried.replace(now) != Some(now) {
             let own = Own {
                 origin: snapshots.origin.clone(),
@@ -119,12 +122,14 @@ impl Reclaim {
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
                 unproven: self.unproven.clone(),
             };
-            if own.gaps.is_empty() {
+            if own.gaps.is_empty() && !is_in_a_new_epoch {
                 return false;
             }
             let (folders, is_last) = (self.folders.clone(), self.attempts.are_spent(now_us));
             self.trying = Some(Pending::start(&mut *history.background, move || {
-                folders.iter().map(|folder| folder.reclaim(&own, is_last)).collect()
+                folders.iter().filter(|_| is_in_a_new_epoch).for_each(|folder| folder.report_undone(&own));
+                let wanted = folders.iter().filter(|_| !own.gaps.is_empty());
+                wanted.map(|folder| folder.reclaim(&own, is_last)).collect()
             }));
         }
         self.trying.is_some()
@@ -132,6 +137,28 @@ impl Reclaim {
 }
 
 impl Folder {
+    /// With the tail, which has the last seconds of a node that was killed.
+    fn last_block(&self) -> Option<Height> {
+        let files = self.source.files().ok()?;
+        let listing = files.list().ok()?;
+        let snapshot = listing.iter().filter_map(|(name, _)| Name::parse(name)).map(|it| it.height).max();
+        let archive = match join_tail(files.clone(), &listing, snapshot.unwrap_or_default()).ok()? {
+            Some((piece, file)) => Archive::of_one(Arc::new(Whole(file)), piece),
+            None => Archive { files, catalog: Catalog::of(&listing) },
+        };
+        archive.newest_header().ok()?.map(|it| it.height).max(snapshot)
+    }
+
+    /// Logs which of its blocks the venue has undone, if any.
+    fn report_undone(&self, own: &Own) {
+        let Some(last) = self.last_block().filter(|it| it.epoch() < own.height.epoch()) else { return };
+        let kept = own.forks.epoch_ends.iter().rfind(|end| end.epoch() <= last.epoch());
+        let Some(kept) = kept.filter(|&&kept| kept < last) else { return };
+        self.reported.call_once(|| {
+            tracing::warn!("this node has set aside blocks up to {last}, and the venue went on from block {kept} without them")
+        });
+    }
+
     /// It is judged once. Only the `last` attempt makes do without what cannot be read.
     fn open(&self, origin: &Origin, is_last: bool) -> io::Result<&Option<Opened>> {
         if let Some(opened) = self.opened.get() {

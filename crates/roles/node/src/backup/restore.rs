@@ -15,7 +15,7 @@ use super::source::Source;
 use super::staging::Staged;
 use crate::data::Data;
 use crate::marks::Marks;
-use crate::planning::{self, hand_over, nodes_here, plans_here};
+use crate::planning::{self, Taken, hand_over, nodes_here, plans_here};
 
 pub struct Restored {
     pub epoch: Epoch,
@@ -31,8 +31,7 @@ pub struct Restored {
     pub discarded: Vec<PathBuf>,
 }
 
-/// Epochs up to `used` are known to be taken.
-pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: Epoch) -> Result<Restored> {
+pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, taken: Taken) -> Result<Restored> {
     let planned = plans_here(cluster);
     let mut nodes: Vec<NodeId> =
         nodes_here(cluster).filter(|node| !matches!(node, NodeId::Gateway(_) | NodeId::Relay(_))).collect();
@@ -58,7 +57,7 @@ pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: E
 
     let named = (!planned).then(|| check_plan(cluster, &source, known)).transpose()?;
     let staged = Staged::new(cluster, &source, &nodes).with_context(failure)?;
-    let restore = named.map_or_else(|| plan(cluster, backup, &source, known.epoch.max(used)), Ok)?;
+    let restore = named.map_or_else(|| plan(cluster, backup, &source, taken.and(known.epoch)), Ok)?;
     let (epoch, lineage) = (restore.epoch, restore.plan().expect("the file was checked").lineage());
     // From here on, a node that is started too soon finds data of an ended epoch, and sets it aside.
     for &node in &nodes {
@@ -86,9 +85,9 @@ fn is_within(path: &Path, folder: &Path) -> bool {
 }
 
 /// Records a new epoch in the operator's cluster file, and in those that are to be copied to the hosts.
-fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> Result<Restore> {
-    let known = known.max(source.epoch).max(planning::last_planned(backup)?);
-    let epoch = planning::choose_epoch(cluster, known, Epoch::after_restore)?;
+fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, taken: Taken) -> Result<Restore> {
+    let taken = taken.and(source.epoch).and(planning::last_planned(backup)?);
+    let epoch = planning::choose_epoch(cluster, taken, Epoch::after_restore)?;
     let (planned_ms, id) = (planning::time_of_plan(cluster), planning::draw_id());
     let restore = Restore { epoch, backup: format!("{}-{planned_ms}-{id:08x}", source.digest) };
     ClusterFile { restore: Some(restore.clone()), epoch: None, ..cluster.clone() }.save_for_all_hosts()?;

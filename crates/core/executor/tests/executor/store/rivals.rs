@@ -311,6 +311,15 @@ fn a_cursor_at_which_this_history_has_no_such_row_is_a_rivals() {
     assert!(matches!(fills(&mut own, after_an_order), Answer::Past(_)));
 }
 
+/// Two copies of the operator's folder give both one epoch, if the second is told a false `--after-epoch`.
+#[test]
+#[should_panic(expected = "a rival's cursor is taken")]
+fn known_issue_a_fills_cursor_is_taken_by_a_rival_that_has_given_the_same_one() {
+    let (cursor, [_, mut rival]) = rivals_cursor([EPOCH; 2], 0);
+    let answer = fills(&mut rival, Span { after: Some(cursor), ..Span::default() });
+    assert!(answer == Answer::Error(QueryError::EpochEnded), "a rival's cursor is taken");
+}
+
 /// The operator's folder gives each an epoch of its own.
 #[test]
 fn a_fills_cursor_is_refused_by_a_second_forced_start_that_has_a_fill_at_the_same_place() {
