@@ -65,4 +65,6 @@ that is just what the strays did. Two forced starts by 0.5.0 that share an epoch
 At first such a node followed only a history that traded, and had a past once any peer had told it of one. I had thought both gaps too rare to mend.
 [An independent test found them](bugs/ordering/empty-replica-missed-an-unplanned-epoch.md) within half an hour.
 
+That guess [has since been deleted](bugs/ordering/new-machine-followed-an-abandoned-start.md).
+
 A replica that missed such a start no longer follows by itself. It needs the file that `finalize` writes, or empty folders.

@@ -51,13 +51,6 @@ fn a_venue_that_0_5_0_restored_and_forced_is_upgraded_while_it_trades() {
     let epoch = traders.await_trades().epoch();
     assert!(epoch > Epoch(10), "{epoch}");
     roll(venue, &traders, This);
-    replace_machine(venue, of_replicas(&[6]));
-    // A cold start needs the empty ones, and nothing trades that they could follow.
-    venue.kill(|node| node.replica().is_some());
-    Vec::from_iter(venue.cluster.processes().filter(|&it| of_replicas(&[0, 1, 2, 3])(it)))
-        .into_iter()
-        .for_each(|node| venue.start(This, node, &[]));
-    replace_machine(venue, of_replicas(&[4, 5, 6]));
     venue.install(BeforeLast, of_replicas(&[5, 6]));
     venue.install(This, of_replicas(&[5, 6]));
 
@@ -65,6 +58,13 @@ fn a_venue_that_0_5_0_restored_and_forced_is_upgraded_while_it_trades() {
     assert!(finalized.contains(&format!("now names epoch {epoch}")), "{finalized}");
     let plan = ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap().plan();
     assert!(plan.is_exact && plan.tag != 0, "{plan:?}");
+    replace_machine(venue, of_replicas(&[6]));
+    // A cold start needs the empty ones, and nothing trades that they could follow.
+    venue.kill(|node| node.replica().is_some());
+    Vec::from_iter(venue.cluster.processes().filter(|&it| of_replicas(&[0, 1, 2, 3])(it)))
+        .into_iter()
+        .for_each(|node| venue.start(This, node, &[]));
+    replace_machine(venue, of_replicas(&[4, 5, 6]));
     replace_machine(venue, of_replicas(&[0, 1]));
     verify_store(venue, &traders, This);
     assert!(traders.stop_and_check() > 0);

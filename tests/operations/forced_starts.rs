@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpStream;
 
+use tidewater_config::{ClusterFile, NamedEpoch};
 use tidewater_types::{Epoch, FollowerId, GatewayId, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, in_replicas, init};
@@ -104,6 +105,38 @@ fn the_nodes_of_two_forced_starts_by_different_survivors_in_one_epoch_never_link
     venue.wipe(primary(2));
     venue.start(in_replicas(&[2]));
     await_status(&dir, |status| status["ready_nodes"] == 5 * 4 + 2);
+}
+
+#[test]
+fn a_new_machine_joins_a_start_that_no_cluster_file_names_only_after_keep_epoch() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let (dir, four) = (venue.dir.path().to_owned(), [0, 1, 2, 3]);
+    let original = ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap();
+    venue.await_marks();
+    venue.stop(|_| true);
+    // Up to 0.5.0 a forced start kept the id of the history before, and left the file as it was.
+    let epoch =
+        NamedEpoch { number: Epoch(1), survivors: four.map(ReplicaId).into(), ..NamedEpoch::default() };
+    ClusterFile { epoch: Some(epoch), ..original.clone() }.save(&original.folder).unwrap();
+    venue.hand_out(in_replicas(&four));
+    four.iter().for_each(|&it| _ = succeed(venue.folder_of(primary(it)).path(), "force-start"));
+    venue.start(in_replicas(&four));
+    await_status(&dir, |status| status["ready_nodes"] == 4 * 4);
+    original.save(&original.folder).unwrap();
+
+    [primary(4), GATEWAY].into_iter().for_each(|node| venue.wipe(node));
+    venue.start(|node| node.replica().is_none() || in_replicas(&[4])(node));
+    await_status(&dir, |status| {
+        let mut problems = status["problems"].as_array().unwrap().iter();
+        problems
+            .any(|it| it[0] == "primary-4" && it[1].to_string().contains("is in epoch 1, and this node in 0"))
+            && status["warnings"].to_string().contains("epoch 1, which the cluster file does not name")
+    });
+    assert_eq!([primary(4), GATEWAY, FOLLOWER].map(|node| venue.epoch_of(node)), [Some(0); 3]);
+
+    eventually("the epoch to be named", || command(&dir, "keep-epoch").output().unwrap().status.success());
+    await_status(&dir, |status| status["ready_nodes"] == 5 * 4 + 2);
+    assert_eq!(venue.account().0, "100");
 }
 
 #[test]

@@ -84,11 +84,6 @@ impl Primary {
         self.view.chain.synced_committed()
     }
 
-    /// False from a start on an empty or damaged disk until it has caught up.
-    pub fn has_its_data(&self) -> bool {
-        self.view.standing != Standing::Blank
-    }
-
     /// Whether this replica is caught up, and commits with a quorum.
     pub fn is_live(&self, now_us: Micros) -> bool {
         self.view.standing == Standing::Active

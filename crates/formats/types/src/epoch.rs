@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::dag::{Anchor, Replicas};
-use crate::{Height, NodeId, QUORUM, REPLICAS, UnixMillis};
+use crate::{Height, NodeId, UnixMillis};
 
 /// Three centuries of blocks, at a hundred a second.
 const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -171,28 +171,10 @@ impl Plan {
         Lineage { since: self.epoch.next(), ..self.lineage() }
     }
 
-    /// Whether a node that stands there may be of the venue.
+    /// Whether a node that stands there may be of the venue. No node enters an epoch on that alone.
     pub fn admits(self, theirs: Lineage) -> bool {
         let is_unplanned = !self.is_exact && theirs.plan == self.id && theirs.epoch > self.epoch;
         self.lineage().is_with(theirs) || is_unplanned
-    }
-}
-
-/// How a node with no past finds a venue that a release up to 0.5.0 has forced, until `finalize` names that epoch in the cluster
-/// file. It holds each primary's last greeting.
-#[derive(Clone, Default)]
-pub struct UnplannedEpochs([Option<Lineage>; REPLICAS]);
-
-impl UnplannedEpochs {
-    /// Notes a greeting. Returns a plan for its history, if `plan` admits that and it has a quorum: it trades, or four primaries
-    /// are in it, which may need this node for a cold start. Three could be strays.
-    pub fn hear(&mut self, plan: Plan, peer: NodeId, theirs: Lineage) -> Option<Plan> {
-        if let NodeId::Primary(replica) = peer {
-            self.0[replica.index()] = theirs.begun.then_some(theirs);
-        }
-        let has_a_quorum =
-            theirs.is_live || self.0.iter().flatten().filter(|it| it.is_with(theirs)).count() >= QUORUM;
-        (plan.admits(theirs) && has_a_quorum).then_some(Plan { epoch: theirs.epoch, ..plan })
     }
 }
 

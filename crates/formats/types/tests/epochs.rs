@@ -1,4 +1,4 @@
-use tidewater_types::epoch::{Lineage, Plan, UnplannedEpochs};
+use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::{Epoch, FollowerId, GatewayId, Height, NodeId, ReplicaId, Shard};
 
 #[test]
@@ -67,22 +67,11 @@ fn an_old_cluster_file_takes_no_node_back() {
 }
 
 #[test]
-fn a_start_that_an_earlier_release_forced_is_found_only_if_it_trades_or_has_four_primaries() {
-    let (unplanned, primary) = (trading(1, 0), |it| NodeId::Primary(ReplicaId(it)));
-    let found = |plan, peers: &[u8], theirs| {
-        let mut epochs = UnplannedEpochs::default();
-        peers.iter().filter_map(|&it| epochs.hear(plan, primary(it), theirs)).last()
-    };
-    let (plan, stopped) = (Plan::default(), Lineage { is_live: false, ..unplanned });
-    assert_eq!(found(plan, &[1, 2, 3, 3], stopped), None);
-    assert_eq!(found(forced(0, 0), &[1, 2, 3, 4], unplanned), None);
-    assert_eq!(found(plan, &[1, 2, 3, 4], trading(1, 7)), None);
-    for found in [found(plan, &[1], unplanned), found(plan, &[1, 2, 3, 4], stopped)] {
-        assert!(follows(PRIMARY, Lineage::default(), found.unwrap(), stopped));
+fn a_start_that_an_earlier_release_forced_is_entered_only_once_the_cluster_file_names_it() {
+    for mine in [Lineage::default(), trading(0, 0)] {
+        assert!(!follows(PRIMARY, mine, Plan::default(), trading(1, 0)));
+        assert!(follows(PRIMARY, mine, forced(1, 0), trading(1, 0)));
     }
-    // A node with a past waits until `finalize` has written it down.
-    assert!(!follows(PRIMARY, trading(0, 0), plan, unplanned));
-    assert!(follows(PRIMARY, trading(0, 0), forced(1, 0), unplanned));
 }
 
 #[test]

@@ -98,6 +98,13 @@ pub(crate) fn warning(plan: Plan, now: &Sample) -> Option<String> {
     if let Some(warning) = unused_plan(plan, now) {
         return Some(warning);
     }
+    if let Some(history) = now.trading_history(plan).filter(|&it| it.epoch > plan.epoch && plan.admits(it)) {
+        return Some(format!(
+            "Four replicas are caught up in epoch {}, which the cluster file does not name, so no new machine can join them. If \
+             that is the venue's history, run `tidewater keep-epoch` as soon as no node runs 0.5.0.",
+            history.epoch
+        ));
+    }
     let mut others = now.metrics("epoch_planned", &[]).filter(|(_, it)| it.value != f64::from(plan.epoch.0));
     let (node, planned) = others.next()?;
     Some(format!(

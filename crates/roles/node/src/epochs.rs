@@ -17,7 +17,7 @@ use tidewater_config::ClusterFile;
 use tidewater_feeds::Relay;
 use tidewater_net::mono_us;
 use tidewater_ordering::Primary;
-use tidewater_types::epoch::{EpochTag, Lineage, Plan, UnplannedEpochs};
+use tidewater_types::epoch::{EpochTag, Lineage, Plan};
 use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
@@ -41,9 +41,6 @@ pub(crate) struct Epochs {
     pub lost: Option<Lost>,
     /// See [`data::empty_start_mark`]. `None` once that is gone.
     pub empty_start: Option<PathBuf>,
-    /// A primary has one while its log is whole. Any other node has, if it knew of the venue's when it started.
-    has_a_past: bool,
-    unplanned: UnplannedEpochs,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
     /// Likewise. See [`Lineage::is_live`].
@@ -91,8 +88,6 @@ impl Epochs {
                 plan,
                 lost: lost.filter(|_| node == nodes[0]),
                 empty_start: empty_start.clone().filter(|mark| node == nodes[0] && mark.exists()),
-                has_a_past: lineage.begun,
-                unplanned: UnplannedEpochs::default(),
                 shared: shared.clone(),
                 is_live: is_live.clone(),
                 unread: Vec::new(),
@@ -114,8 +109,7 @@ impl Epochs {
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
-        let found = self.unplanned.hear(self.plan, peer, theirs).filter(|_| !self.has_a_past);
-        let lineage = self.lineage.after_hearing(found.unwrap_or(self.plan), self.node, peer, theirs);
+        let lineage = self.lineage.after_hearing(self.plan, self.node, peer, theirs);
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
@@ -171,7 +165,6 @@ impl Epochs {
     /// Takes in what a primary's turn has changed.
     fn follow(&mut self, primary: &Primary) -> Result<()> {
         self.is_live.store(primary.is_live(mono_us()), Ordering::Relaxed);
-        self.has_a_past = primary.has_its_data();
         primary.epoch().map_or(Ok(()), |commit| self.follow_commits(commit))
     }
 
