@@ -138,6 +138,8 @@ test("frozen gateways, and then a venue that makes no blocks, never look live", 
     }
     await trading.awaitLive();
   }
+  // On a slow machine the freeze lasts long enough to be an outage, whose reopening would reject the next test's take.
+  await venue.run("operator", "reopen");
   expect(await trader.owner.openOrders(trader.account)).toEqual([]);
 });
 
