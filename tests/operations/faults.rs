@@ -1,9 +1,17 @@
 //! The launcher's faults do what they say, and the venue comes through each.
 
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::unistd::Pid;
+use procfs::process::all_processes;
 use serde_json::Value;
 use tidewater_cluster::{Direction, Disk, Harm, LocalCluster, Options, Target};
 use tidewater_config::{NodeName, Topology};
-use tidewater_types::NodeId;
+use tidewater_types::{NodeId, ReplicaId};
 
 use crate::support::{
     BINARY, PATIENCE, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed,
@@ -102,4 +110,28 @@ fn a_node_may_be_stopped_while_four_other_replicas_serve_whatever_becomes_of_a_g
     let (is_ok, said) = ask("worker-0-0");
     assert!(!is_ok && said.contains("primary-6 does not answer"), "{said}");
     eventually("leave to stop what does not count", || ask("primary-5 gateway-1").0);
+}
+
+#[test]
+fn a_harm_is_not_in_force_while_a_node_has_yet_to_read_it() {
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    let options = Options { executable: Some(BINARY.into()), ..Options::default() };
+    let venue = LocalCluster::start(dir.path(), &options).unwrap();
+    venue.wait_ready(PATIENCE).unwrap();
+    let is_it = |words: Vec<String>| {
+        words.iter().any(|it| it == "primary-3") && words.iter().any(|it| Path::new(it) == dir.path())
+    };
+    let slow = all_processes().unwrap().flatten().find(|it| it.cmdline().is_ok_and(is_it)).unwrap();
+    // The launcher does not know of this stop, so to it the process is only slow.
+    let pid = Pid::from_raw(slow.pid);
+    kill(pid, Signal::SIGSTOP).unwrap();
+    waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED | WaitPidFlag::WNOWAIT).unwrap();
+    thread::scope(|scope| {
+        let harming = scope.spawn(|| venue.harm(Target::Replica(ReplicaId(3)), Harm::Partition));
+        thread::sleep(Duration::from_secs(1));
+        let has_returned = harming.is_finished();
+        kill(pid, Signal::SIGCONT).unwrap();
+        harming.join().unwrap().unwrap();
+        assert!(!has_returned, "the harm returned before primary-3 could obey it");
+    });
 }
