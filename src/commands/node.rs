@@ -36,7 +36,7 @@ pub struct Args {
     /// Release 0.5.0 gave its engine helper threads. This is ignored, so that its command lines still work.
     #[arg(long, hide = true)]
     threads: Option<NonZeroUsize>,
-    /// For a primary or a gateway: no shorter pause of the venue is an outage. Raise it only on a venue for tests, whose
+    /// No shorter pause of the venue is an outage. Raise it only on a venue for tests, whose
     /// machine may stall: takes then trade at once against quotes that makers could not cancel
     #[arg(long, env = super::OUTAGE_VARIABLE, value_parser = clap::value_parser!(u64).range(1_000..=600_000))]
     outage_ms: Option<u64>,

@@ -44,6 +44,11 @@ impl Deployment {
         Self::prepared_by(|_| {})
     }
 
+    /// For a test that is not about outages.
+    pub fn outlasting_stalls() -> Self {
+        Self::prepared_by(|venue| crate::calm::set_calm(venue.dir.path(), true))
+    }
+
     /// Every host runs from a copy of its folder.
     pub fn with_copies() -> Self {
         Self::prepared_by(|venue| {

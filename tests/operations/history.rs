@@ -25,15 +25,18 @@ pub fn primary(number: u8) -> NodeId {
 
 impl Deployment {
     pub fn with_customer() -> Self {
-        let venue = Self::new();
+        Self::new().and_customer()
+    }
+
+    fn and_customer(self) -> Self {
         for words in [
             "keygen ann",
             "operator onboard ann",
             "operator open-account ann --deposit 100 --reference first",
         ] {
-            succeed_patiently(venue.dir.path(), words);
+            succeed_patiently(self.dir.path(), words);
         }
-        venue
+        self
     }
 
     pub fn deposit(&self, amount: u32) {
@@ -160,9 +163,12 @@ fn copy(from: &Path, to: &Path) {
 
 /// Runs a node that must give up by itself, and returns its last words.
 fn gives_up(folder: &Path, node: NodeId) -> String {
-    let output = command(folder, &format!("node {node}")).output().unwrap();
-    let log = String::from_utf8(output.stderr).unwrap();
-    assert_eq!(output.status.code(), DO_NOT_RESTART, "{log}");
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut process =
+        Running(command(folder, &format!("node {node}")).stderr(log.reopen().unwrap()).spawn().unwrap());
+    eventually(&format!("{node} give up"), || process.0.try_wait().unwrap().is_some());
+    let log = fs::read_to_string(log).unwrap();
+    assert_eq!(process.0.wait().unwrap().code(), DO_NOT_RESTART, "{log}");
     log.lines().rfind(|line| line.contains("ERROR")).unwrap().to_owned()
 }
 
@@ -286,7 +292,8 @@ fn machines_that_get_each_others_addresses_make_no_new_venue() {
 
 #[test]
 fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
-    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    // A clone rightly takes the place of a node that has fallen silent, which a stall would look like.
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::outlasting_stalls().and_customer());
     let (dir, retired) = (venue.dir.path().to_owned(), venue.folder_of(primary(6)));
     venue.stop(in_replicas(&[6]));
     venue.cluster = init(&dir, [0, 1, 2, 3, 4, 5, 60]);

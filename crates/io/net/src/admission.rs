@@ -89,6 +89,8 @@ pub(crate) struct Admission {
     started_us: Micros,
     /// The newest generation that each peer has shown, which this node's cluster file may not know yet.
     newest: HashMap<NodeId, u32>,
+    /// [`ALIVE_US`], or longer on a test machine that may stall.
+    alive_us: Micros,
     /// When the present run of refusals as a duplicate began, and its last.
     duplicate_us: Option<(Micros, Micros)>,
     pub news: Vec<News>,
@@ -119,6 +121,7 @@ impl Admission {
             versions: Versions::at_first(),
             started_us: now_us,
             newest,
+            alive_us: ALIVE_US,
             duplicate_us: None,
             news,
             refused: 0,
@@ -239,7 +242,7 @@ impl Admission {
         let outranks = |Incumbent { credentials: it, greeted_us, heard_us }| {
             it.run != theirs.run
                 && it.generation == theirs.generation
-                && now_us < heard_us + ALIVE_US
+                && now_us < heard_us + self.alive_us
                 && it.age_us.saturating_add(now_us - greeted_us) > theirs.age_us
         };
         if incumbent.is_some_and(outranks) {
@@ -247,6 +250,10 @@ impl Admission {
             return Err(Refusal::Duplicate);
         }
         Ok(())
+    }
+
+    pub(crate) fn overlook_pauses(&mut self, pause_us: Micros) {
+        self.alive_us = ALIVE_US.max(pause_us);
     }
 
     /// A peer that this node dialled has turned it away. One whose file lacks this node may only be out of date.

@@ -227,6 +227,11 @@ impl Net {
         self.woke_us
     }
 
+    /// A peer that is silent for less than this keeps its link against a second process with its name.
+    pub fn overlook_pauses(&mut self, pause_us: Micros) {
+        self.handshakes.admission.overlook_pauses(pause_us);
+    }
+
     /// See [`Poller::unseen_since_us`].
     pub fn unseen_since_us(&self) -> Micros {
         self.poller.unseen_since_us()

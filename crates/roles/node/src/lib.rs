@@ -125,6 +125,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
         .map(|(&node, epochs)| Driver::open(cluster, node, core(node), epochs))
         .collect::<Result<Vec<_>>>()?;
     let (mut drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+    drivers.iter_mut().for_each(|driver| driver.net.overlook_pauses(options.least_outage_us));
     if let [primary, executor] = &mut drivers[..] {
         primary.net.join(&mut executor.net);
     }
