@@ -8,6 +8,7 @@ use std::process::Output;
 use tidewater_cluster::status;
 use tidewater_types::dag::Replicas;
 use tidewater_types::release::PLAY_NEXT;
+use tidewater_types::seal::Rules;
 use tidewater_types::{FollowerId, GatewayId, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, in_replicas};
@@ -15,6 +16,8 @@ use crate::support::{
     PATIENCE, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed,
 };
 
+const THIS: u16 = Rules::NEWEST.0;
+const NEXT: u16 = THIS + 1;
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(0));
 const WORKER: NodeId = NodeId::Worker(ReplicaId(6), Shard(1));
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
@@ -36,7 +39,7 @@ impl Deployment {
             String::from_utf8(stdout).unwrap().contains(cause)
         });
         let status = await_status(self.dir.path(), |it| it["upgrade"].is_object());
-        assert_eq!(status["upgrade"]["required_rules"], 6);
+        assert_eq!(status["upgrade"]["required_rules"], THIS);
     }
 
     fn run_old(&self, node: NodeId) -> String {
@@ -59,15 +62,15 @@ fn an_upgrade_can_go_back_until_it_is_final_and_each_unsafe_step_is_refused() {
     assert!(succeed(&dir, "finalize").contains("nothing to finalize"));
     venue.install(in_replicas(&[0, 1, 2]), true);
     venue.install(in_replicas(&[3, 4, 5]), true);
-    venue.assert_refused("primary-6 can run only rules up to 6");
+    venue.assert_refused(&format!("primary-6 can run only rules up to {THIS}"));
     venue.install(in_replicas(&[0, 1, 2]), false);
     venue.install(in_replicas(&[3, 4, 5]), false);
     venue.install(|node| node != WORKER, true);
 
     // The leader checks for itself, and obeys only what the authority has signed.
-    let mut order = status::sign_finalize(&venue.cluster, 7, Replicas::NONE).unwrap();
-    for (rules, cause) in [(7, "replica 6 has a node that can run only rules up to 6"), (8, "has not signed")]
-    {
+    let mut order = status::sign_finalize(&venue.cluster, NEXT, Replicas::NONE).unwrap();
+    let too_old = format!("replica 6 has a node that can run only rules up to {THIS}");
+    for (rules, cause) in [(NEXT, &*too_old), (NEXT + 1, "has not signed")] {
         order.rules = rules;
         eventually("the leader's refusal", || {
             let ask = |it| status::finalize(&venue.cluster, NodeId::Primary(it), &order, PATIENCE).unwrap();
@@ -83,11 +86,13 @@ fn an_upgrade_can_go_back_until_it_is_final_and_each_unsafe_step_is_refused() {
     venue.install(|node| node == FOLLOWER, true);
 
     let data = [PRIMARY, WORKER, FOLLOWER].map(|node| (node, venue.folder_of(node).data(node)));
-    eventually("the marks", || data.iter().all(|(_, folder)| folder.join("needs-rules-7").exists()));
+    eventually("the marks", || {
+        data.iter().all(|(_, folder)| folder.join(format!("needs-rules-{NEXT}")).exists())
+    });
     venue.stop(|node| [PRIMARY, WORKER, GATEWAY, FOLLOWER].contains(&node));
     for (node, folder) in &data {
         let before = files(folder);
-        assert!(venue.run_old(*node).contains("upgrade to rules 7 is final"));
+        assert!(venue.run_old(*node).contains(&format!("upgrade to rules {NEXT} is final")));
         assert!(files(folder) == before, "the old {node} changed its folder");
     }
     // These have no mark to go by.
@@ -97,12 +102,14 @@ fn an_upgrade_can_go_back_until_it_is_final_and_each_unsafe_step_is_refused() {
         .for_each(|node| assert!(venue.run_old(node).contains("release is too old")));
 
     venue.install(|_| true, true);
-    await_status(&dir, |it| it["upgrade"]["rules"] == 7);
+    await_status(&dir, |it| it["upgrade"]["rules"] == NEXT);
     assert_eq!(venue.account().0, "92");
     let host = venue.folder_of(NodeId::Primary(ReplicaId(1)));
     let verify =
         |is_next| command(host.path(), "verify data/executor-1").env(PLAY_NEXT, is_next).output().unwrap();
-    eventually("blocks of rules 7", || String::from_utf8(verify("0").stderr).unwrap().contains("too old"));
+    eventually("blocks of the next rules", || {
+        String::from_utf8(verify("0").stderr).unwrap().contains("too old")
+    });
     eventually("the whole record", || {
         let Output { status, stdout, .. } = verify("1");
         status.success() && String::from_utf8(stdout).unwrap().contains("blocks 1 to")
