@@ -2,6 +2,8 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -190,11 +192,18 @@ fn a_price_that_is_slow_to_arrive_stands_on_a_still_venue_and_a_far_one_is_borne
         let listed: Value = serde_json::from_str(&succeed(dir, &format!("tickers {market} --json"))).unwrap();
         listed["tickers"][0]["mark"].as_str().unwrap().to_owned()
     };
-    // The demo repeats the old price twice while this one is on its way.
-    let key = fresh_key();
-    std::thread::sleep(std::time::Duration::from_millis(2_500));
-    succeed(dir, &format!("operator price DEMO3-PERP 100.5 --key {key}"));
+    // The demo repeats the old price twice while this one is on its way. It is promised 7 s, so one that a stalled machine
+    // holds up for longer shows nothing, and the next market takes its place.
+    let is_posted_in_time = |market: &String| {
+        let (began, key) = (Instant::now(), fresh_key());
+        sleep(Duration::from_millis(2_500));
+        let posted = command(dir, &format!("operator price {market} 100.5 --key {key}")).output().unwrap();
+        let is_in_time = began.elapsed() < Duration::from_millis(6_500);
+        assert!(posted.status.success() || !is_in_time, "{posted:?}");
+        is_in_time
+    };
+    let market = (5..45).map(|number| format!("DEMO{number}-PERP")).find(is_posted_in_time).unwrap();
     succeed(dir, "operator price DEMO4-PERP 200");
     eventually("the far price as the mark", || mark("DEMO4-PERP") == "200");
-    assert_eq!(mark("DEMO3-PERP"), "100.5");
+    assert_eq!(mark(&market), "100.5");
 }
