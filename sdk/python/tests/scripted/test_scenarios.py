@@ -71,6 +71,7 @@ class Player:
         self.terms = dict(it.split(" ", 1) for it in (FOLDER / "terms").read_text().splitlines() if it)
         self.results: dict[str, deque[Any]] = defaultdict(deque)
         self.heights: dict[int, int] = {}
+        self.stopped: set[int] = set()
         self.unclaimed: list[Asked] = []
         self.named: dict[str, Asked] = {}
         self.rules: list[tuple[Json, Json | None]] = []
@@ -114,14 +115,16 @@ class Player:
                 await asyncio.sleep(0.02)
             case "height":
                 self.heights[first] = second
-            case "drop" | "freeze":
+            case "drop" | "stop" | "freeze":
                 await self.take_requests()
+                if verb == "stop":
+                    self.stopped.add(first)
                 for peer in (it for it in self.peers if it.gateway == first):
                     peer.frozen = True
-                    if verb == "drop":
+                    if verb != "freeze":
                         peer.socket.transport.abort()
                 # The client must have seen it before the next line.
-                await asyncio.sleep(0.02 if verb == "drop" else 0)
+                await asyncio.sleep(0 if verb == "freeze" else 0.02)
             case _:
                 self.calls.append(asyncio.create_task(self.call(verb, name, first, second)))
                 await asyncio.sleep(0)
@@ -139,6 +142,9 @@ class Player:
         while not self.venue.peers.empty():
             self.peers.append(self.venue.peers.get_nowait())
         for peer in self.peers:
+            if peer.gateway in self.stopped:
+                peer.socket.transport.abort()
+                continue
             peer.height = self.heights.get(peer.gateway, HEIGHT)
             while not peer.requests.empty():
                 asked = Asked(peer, peer.requests.get_nowait())

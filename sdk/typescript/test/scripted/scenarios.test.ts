@@ -110,6 +110,8 @@ class Player {
         venue.heights.set(number, Number(second));
         break;
       case "drop":
+      case "stop":
+        if (verb === "stop") venue.down.add(number);
         for (const peer of venue.at(number)) peer.drop();
         // The client must have seen it before the next line.
         await pass(20);

@@ -148,6 +148,7 @@ struct Player {
     agent: Sender,
     peers: Vec<Peer>,
     heights: HashMap<usize, u64>,
+    stopped: Vec<usize>,
     unclaimed: Vec<Asked>,
     named: HashMap<String, Asked>,
     rules: Vec<(Value, Value)>,
@@ -178,6 +179,7 @@ impl Player {
             venue,
             peers: Vec::new(),
             heights: HashMap::new(),
+            stopped: Vec::new(),
             unclaimed: Vec::new(),
             named: HashMap::new(),
             rules: Vec::new(),
@@ -234,12 +236,13 @@ impl Player {
                 sleep(Duration::from_millis(20)).await;
             }
             "height" => drop(self.heights.insert(gateway, values[1].as_u64().unwrap())),
-            "drop" | "freeze" => {
+            "drop" | "stop" | "freeze" => {
                 self.take_requests();
+                self.stopped.extend((verb == "stop").then_some(gateway));
                 let peers = self.peers.iter_mut().filter(|it| it.gateway == gateway);
-                peers.for_each(|peer| if verb == "drop" { peer.cut() } else { peer.freeze() });
+                peers.for_each(|peer| if verb == "freeze" { peer.freeze() } else { peer.cut() });
                 // The client must have seen it before the next line.
-                sleep(Duration::from_millis(if verb == "drop" { 20 } else { 0 })).await;
+                sleep(Duration::from_millis(if verb == "freeze" { 0 } else { 20 })).await;
             }
             _ => {
                 let sender = if values[1] == "agent" { &self.agent } else { &self.owner };
@@ -263,6 +266,9 @@ impl Player {
 
     fn take_requests(&mut self) {
         while let Some((peer, request)) = self.venue.request_at_any(&mut self.peers).now_or_never() {
+            if self.stopped.contains(&peer.gateway) {
+                continue;
+            }
             let peer = std::ptr::from_ref(peer);
             let place = self.peers.iter().position(|it| std::ptr::eq(it, peer)).unwrap();
             if let Request::Submit { entry, .. } = &request {
@@ -275,6 +281,7 @@ impl Player {
                 None => self.unclaimed.push(asked),
             }
         }
+        self.peers.iter_mut().filter(|it| self.stopped.contains(&it.gateway)).for_each(Peer::cut);
         for peer in &self.peers {
             self.heights.get(&peer.gateway).inspect(|&&height| peer.height.store(height, Relaxed));
         }
