@@ -26,12 +26,21 @@ impl Deployment {
         await_status(self.dir.path(), |status| status["ready_nodes"] == 4 * replicas.len() + 2);
     }
 
-    fn epoch_of(&self, node: NodeId) -> Option<u16> {
+    fn epoch_of(&self, node: NodeId) -> u16 {
         let address = self.cluster.admin_address(node).to_string();
         eventually("its admin port", || TcpStream::connect(&address).is_ok());
-        let metrics = self.admin(node, "metrics").1;
-        let line = metrics.lines().find(|line| line.starts_with("tidewater_epoch{"))?;
-        Some(line.rsplit(' ').next()?.parse::<f64>().ok()? as u16)
+        // A node whose thread is slow to answer shows none.
+        let mut line = None;
+        eventually("its epoch", || {
+            line = self
+                .admin(node, "metrics")
+                .1
+                .lines()
+                .find(|it| it.starts_with("tidewater_epoch{"))
+                .map(str::to_owned);
+            line.is_some()
+        });
+        line.unwrap().rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u16
     }
 }
 
@@ -56,7 +65,7 @@ fn machines_of_a_forced_start_that_was_given_up_take_in_no_empty_replica_and_no_
     venue.hand_out(in_replicas(&[3]));
     venue.start(|node| node.replica().is_none() || in_replicas(&[3])(node));
     venue.await_problem("primary-0 is in epoch 1, and this node in 2");
-    assert_eq!([primary(3), GATEWAY, FOLLOWER].map(|node| venue.epoch_of(node)), [Some(2); 3]);
+    assert_eq!([primary(3), GATEWAY, FOLLOWER].map(|node| venue.epoch_of(node)), [2; 3]);
 
     venue.start(in_replicas(&[4, 5, 6]));
     // The follower has only the three for upstreams, and takes nothing from them.
@@ -132,11 +141,12 @@ fn a_new_machine_joins_a_start_that_no_cluster_file_names_only_after_keep_epoch(
             .any(|it| it[0] == "primary-4" && it[1].to_string().contains("is in epoch 1, and this node in 0"))
             && status["warnings"].to_string().contains("epoch 1, which the cluster file does not name")
     });
-    assert_eq!([primary(4), GATEWAY, FOLLOWER].map(|node| venue.epoch_of(node)), [Some(0); 3]);
+    let others = [primary(4), GATEWAY, FOLLOWER];
+    assert_eq!(others.map(|node| venue.epoch_of(node)), [0; 3]);
 
     eventually("the epoch to be named", || command(&dir, "keep-epoch").output().unwrap().status.success());
     await_status(&dir, |status| status["ready_nodes"] == 5 * 4 + 2);
-    assert_eq!(venue.account().0, "100");
+    assert_eq!((others.map(|node| venue.epoch_of(node)), venue.account().0), ([1; 3], "100".into()));
 }
 
 #[test]

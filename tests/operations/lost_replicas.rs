@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use tidewater_types::Epoch;
+use tidewater_types::{Epoch, NodeId, ReplicaId};
 
 use crate::deployment::{Deployment, in_replicas};
 use crate::history::primary;
@@ -65,8 +65,13 @@ fn a_lost_replica_that_is_ahead_holds_the_start_up_until_it_is_kept_or_given_up(
     let (balance, height) = venue.account();
     assert_eq!((balance.as_str(), height.epoch()), ("150", Epoch(2)));
 
-    // Replica 6 has missed the deposit, and that whole epoch. A backup waits until replica 3 has archived some of it.
-    succeed(venue.folder_of(primary(3)).path(), "backup saved");
+    // Replica 6 has missed the deposit, and that whole epoch.
+    let archive = venue.folder_of(primary(3)).data(NodeId::Executor(ReplicaId(3)));
+    eventually("a snapshot of it", || {
+        fs::read_dir(&archive)
+            .unwrap()
+            .any(|it| it.unwrap().file_name().to_str().unwrap().starts_with("snapshot-0002"))
+    });
     venue.stop_when_current(&[0, 1, 2, 3, 4]);
     venue.stop(|_| true);
     [1, 2].into_iter().for_each(|it| venue.wipe(primary(it)));
