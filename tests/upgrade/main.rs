@@ -17,6 +17,7 @@ mod room;
 mod rules_2;
 mod rules_3;
 mod rules_4;
+mod rules_6;
 mod stored;
 mod venue;
 #[path = "../weed/mod.rs"]

@@ -59,6 +59,7 @@ async fn backups_that_earlier_releases_made_are_restored() {
         (folder!("rules-3-stopped.tar.xz"), folder!("rules-3-backup.tar.xz")),
         (folder!("rules-4-stopped.tar.xz"), folder!("rules-4-backup.tar.xz")),
         (folder!("rules-5-stopped.tar.xz"), folder!("rules-5-backup.tar.xz")),
+        (folder!("rules-6-stopped.tar.xz"), folder!("rules-6-backup.tar.xz")),
     ] {
         let (dir, backup) = (folder.path(), copy.path().join("backup"));
         fs::remove_dir_all(dir.join("data")).unwrap();

@@ -1,5 +1,7 @@
 //! All that sets rules 5, 6 and 7 apart, which run on one engine. Nothing stores these names.
 
+use std::cell::Cell;
+
 use crate::seal::Rules;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,9 +50,17 @@ impl Fix {
     }
 }
 
+thread_local!(static WITHHELD: Cell<Option<Fix>> = const { Cell::new(None) });
+
+/// Takes one fix from all rules, for this thread alone, so that a test can show that its loss is noticed.
+#[cfg(debug_assertions)]
+pub fn withhold(fix: Fix) {
+    WITHHELD.set(Some(fix));
+}
+
 impl Rules {
     #[inline(always)]
     pub fn has(self, fix: Fix) -> bool {
-        self >= fix.since()
+        self >= fix.since() && !(cfg!(debug_assertions) && WITHHELD.get() == Some(fix))
     }
 }

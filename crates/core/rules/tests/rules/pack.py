@@ -6,7 +6,9 @@ from collections import defaultdict
 from pathlib import Path
 
 # Random traffic meets the most, so it gets more room.
-RANDOM = ("equivalence", "money-search", "money-invariants", "money-threads")
+RANDOM = ("differential-threads", "equivalence", "money-search", "money-invariants", "money-threads")
+# No run packs into fewer bytes.
+SMALLEST = 1_000
 
 
 def compress(data: bytes, level: int) -> bytes:
@@ -20,8 +22,9 @@ def main(raw: Path, out: Path, budget: int) -> None:
     subjects: dict[str, bytes] = defaultdict(bytes)
     for test, paths in tests.items():
         room = budget * (12 if test.startswith(RANDOM) else 1)
-        for run in map(Path.read_bytes, paths):
-            if (size := len(compress(run, 3))) <= room:
+        # Engines that are compared with each other are given the same calls.
+        for run in dict.fromkeys(map(Path.read_bytes, paths)):
+            if room > SMALLEST and (size := len(compress(run, 3))) <= room:
                 room -= size
                 subjects[test.split("-")[0]] += run
     for subject, runs in subjects.items():
