@@ -6,9 +6,7 @@ use tidewater_types::orders::ClientSwitch;
 use tidewater_types::{AccountId, Action, Effect, Epoch, Fate, Money, Price, Rejection, SenderId};
 
 use crate::given::Given;
-use crate::rules_4::{
-    await_rules, opens_whole_after_a_kill, opens_whole_and_is_finalized,
-};
+use crate::rules_4::{await_rules, opens_whole_after_a_kill, opens_whole_and_is_finalized};
 use crate::venue::{Venue, eventually};
 use crate::{ALICE, folder, succeed, verify_from_genesis};
 

@@ -65,7 +65,10 @@ fn a_position_that_shrinks_cuts_the_plain_order_first() {
 /// The mark falls from 100 to 80, and a bankrupt account waits for a price of its hedge. The book has eight bids of a newcomer,
 /// and then a winner's. `before` comes before the fall. Returns a loser, who is long 20.
 fn unsettled(before: impl FnOnce(&mut Venue, Trader)) -> (Venue, Trader) {
-    let mut venue = Venue::new();
+    unsettled_in(Venue::new(), before)
+}
+
+pub fn unsettled_in(mut venue: Venue, before: impl FnOnce(&mut Venue, Trader)) -> (Venue, Trader) {
     venue.list("B");
     let [bankrupt, loser, winner, newcomer] =
         [15_100, 100_000, 100_000, 1_000_000].map(|it| venue.open(it * DOLLAR));
@@ -83,8 +86,22 @@ fn unsettled(before: impl FnOnce(&mut Venue, Trader)) -> (Venue, Trader) {
     (venue, loser)
 }
 
-fn close((_, account): Trader, lots: u32) -> Order {
+pub fn close((_, account): Trader, lots: u32) -> Order {
     Order { reduce_only: true, ..order(account, Sell, lots, 8_000) }
+}
+
+/// Uses up a small share, with takes that bid too little to fill.
+pub fn flood(venue: &mut Venue, (sender, account): Trader, cents: u32) {
+    let take = Order { time_in_force: TimeInForce::ImmediateOrCancel, ..order(account, Buy, 1, cents) };
+    for _ in 0..3 {
+        venue.wait(1);
+        let now = Stamp::at(venue.now);
+        let mut batch = Vec::from_iter(
+            (0..2_000).map(|_| Routed::new(GatewayId(0), now, venue.entry(sender, Action::Place(take)))),
+        );
+        add_attempts(&mut batch);
+        venue.apply(&batch);
+    }
 }
 
 #[test]
@@ -99,19 +116,7 @@ fn a_closing_order_trades_until_it_meets_a_winner() {
 #[test]
 fn a_holder_with_no_share_left_closes_as_far_as_any_other() {
     let (mut venue, loser) = unsettled(|venue, _| venue.operate(Operation::SetCapacity { per_second: 100 }));
-    let flood = Action::Place(Order {
-        time_in_force: TimeInForce::ImmediateOrCancel,
-        ..order(loser.1, Buy, 1, 7_500)
-    });
-    for _ in 0..3 {
-        venue.wait(1);
-        let now = Stamp::at(venue.now);
-        let mut batch = Vec::from_iter(
-            (0..2_000).map(|_| Routed::new(GatewayId(0), now, venue.entry(loser.0, flood.clone()))),
-        );
-        add_attempts(&mut batch);
-        venue.engine.apply(&batch, &mut |_, _| {});
-    }
+    flood(&mut venue, loser, 7_500);
     let effect = venue.run(loser.0, Action::Place(close(loser, 8)));
     assert_eq!(effect, Effect::Placed { market: A, filled: Size(8), resting: Size(0) });
 }

@@ -1,11 +1,14 @@
 //! The engine against the reference model, and against a replica that is restored from snapshots.
 
+mod cases;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use tidewater_engine::{Engine, Shortcuts};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, OrderRef, Record};
+use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::generate::{Traffic, add_attempts};
@@ -87,12 +90,36 @@ fn as_sent(mut record: Record) -> Record {
 }
 
 impl Trial {
-    /// The reference keeps no ledger. It is given only what the engine admitted, so a refusal must change nothing else.
+    fn new(seed: u64) -> Self {
+        let genesis = genesis();
+        Self {
+            seed,
+            traffic: Traffic::new(seed),
+            engine: Engine::new(&genesis),
+            replica: restored(&Engine::new(&genesis).snapshot()),
+            reference: Reference::new(&genesis),
+            levels: BTreeMap::new(),
+            balances: BTreeMap::new(),
+            seen: BTreeSet::new(),
+        }
+    }
+
     fn commit(&mut self, time: u64, batch: &[Routed]) {
+        self.advance(time);
+        self.apply(batch);
+    }
+
+    fn advance(&mut self, time: u64) {
         self.replica.set_shortcuts(Shortcuts::NONE);
+        self.engine.advance(time);
+        self.replica.advance(time);
+        self.reference.advance(time);
+    }
+
+    /// The reference keeps no ledger. It is given only what the engine admitted, so a refusal must change nothing else.
+    fn apply(&mut self, batch: &[Routed]) {
         let [(notices, refused), replicas] = [&mut self.engine, &mut self.replica].map(|engine| {
             let mut notices = Vec::new();
-            engine.advance(time);
             engine.apply(batch, &mut |gateway, notice| notices.push((gateway, notice)));
             (notices, Vec::from_iter(engine.take_refusals()))
         });
@@ -108,14 +135,17 @@ impl Trial {
             }
         }
         self.seen.extend(refused.first().map(variant));
-        self.reference.advance(time);
         assert_eq!(notices, self.reference.apply(&admitted), "seed {}", self.seed);
         assert_eq!((notices, refused), replicas, "seed {}", self.seed);
     }
 
     fn seal(&mut self) {
-        let (seed, mut notices) = (self.seed, Vec::new());
         let seal = self.traffic.seal();
+        self.seal_on(seal);
+    }
+
+    fn seal_on(&mut self, seal: Seal) {
+        let (seed, mut notices) = (self.seed, Vec::new());
         let block = self.engine.seal(seal, &mut |gateway, notice| notices.push((gateway, notice)));
         let fired = block
             .records()
@@ -197,17 +227,7 @@ impl Trial {
 }
 
 fn run(seed: u64) -> BTreeSet<String> {
-    let genesis = genesis();
-    let mut trial = Trial {
-        seed,
-        traffic: Traffic::new(seed),
-        engine: Engine::new(&genesis),
-        replica: restored(&Engine::new(&genesis).snapshot()),
-        reference: Reference::new(&genesis),
-        levels: BTreeMap::new(),
-        balances: BTreeMap::new(),
-        seen: BTreeSet::new(),
-    };
+    let mut trial = Trial::new(seed);
     let set_up = trial.traffic.set_up();
     trial.commit(trial.traffic.now, &set_up);
     for _ in 0..BLOCKS {
@@ -227,43 +247,12 @@ fn run(seed: u64) -> BTreeSet<String> {
     trial.seen
 }
 
-/// It replaces nothing, so it takes no label from an agent's order of the same key.
+/// Any change to the traffic gives these other messages, so what they found is scripted in [`cases`].
 #[test]
-fn an_order_that_replaces_itself_has_the_models_records() {
-    run(58_522);
-}
-
-/// At the last time that there is, a proposal is made, and has not expired when it is sent again.
-#[test]
-fn a_proposal_at_the_end_of_time_has_the_models_records() {
-    run(203_119);
-}
-
-#[test]
-fn a_take_that_waits_as_its_oracle_is_removed_has_the_models_records() {
-    run(300_625);
-}
-
-#[test]
-fn a_stop_whose_oracle_is_removed_has_the_models_records() {
-    run(1_008_960);
-}
-
-/// The pending prices help it as a whole, and win back less on one position than they lose on another.
-#[test]
-fn a_bankrupt_account_that_waits_for_a_rebound_has_the_models_records() {
-    run(1_019_373);
-}
-
-#[test]
-fn a_stop_that_waits_for_its_share_as_the_capacity_is_raised_has_the_models_records() {
-    run(2_079_853);
-    run(2_080_551);
-}
-
-#[test]
-fn a_closing_order_with_no_share_left_gets_open_interest_only_if_that_bars_it() {
-    run(2_082_047);
+fn seeds_that_once_differed_have_the_models_records() {
+    for seed in [58_522, 203_119, 300_625, 1_008_960, 1_019_373, 2_079_853, 2_080_551, 2_082_047] {
+        run(seed);
+    }
 }
 
 /// `ENGINE_SEEDS=100000` runs more seeds.

@@ -16,7 +16,7 @@ use tidewater_types::*;
 
 use self::judge::{Judge, Sentence};
 use crate::desk::A;
-use crate::venue::{DOLLAR, Venue, order};
+use crate::venue::{DOLLAR, Venue, open_orders, order};
 
 const OWNER: SenderId = SenderId(2);
 const ACCOUNT: AccountId = AccountId(0);
@@ -145,7 +145,29 @@ fn no_sentence_is_broken() {
 
 #[test]
 fn an_owners_replacement_is_not_taken_for_its_agents_pair_of_the_same_key() {
+    // This seed found the case, which other traffic would miss.
     assert_eq!(breaches(4_716), BTreeSet::new());
+
+    let (mut venue, mut judge, agent) = (Venue::new(), Judge::default(), AGENTS[0]);
+    let [owner, other] = [(); 2].map(|()| venue.open(10_000_000 * DOLLAR));
+    assert_eq!(venue.onboard(), agent);
+    venue.seal();
+    venue.trade(A, owner, other, 12);
+    venue.send(OWNER, Action::Grant { account: ACCOUNT, agent, markets: Vec::new(), expires: None });
+    judge.read(&venue.seal());
+    let pair = venue.send(agent, Action::Place(order(ACCOUNT, Side::Sell, 12, 10_100)));
+    judge.read(&venue.seal());
+    let trigger = Trigger { pair: Some(pair), ..Trigger::stop(Price(9_900)) };
+    let old = venue.send(agent, Stop::new(order(ACCOUNT, Side::Sell, 12, 9_800), trigger).into());
+    judge.read(&venue.seal());
+    assert_eq!(venue.effect(agent, old), Effect::Done);
+
+    let action = Action::Replace { old, order: order(ACCOUNT, Side::Sell, 12, 10_200) };
+    venue.commit(Entry { sender: OWNER, key: pair, action });
+    judge.read(&venue.seal());
+    let resting = open_orders(&venue, ACCOUNT).into_iter().map(|it| it.order);
+    assert_eq!(Vec::from_iter(resting), [OrderRef { sender: OWNER, key: pair }]);
+    assert_eq!(judge.finish(), BTreeSet::new());
 }
 
 #[cfg(debug_assertions)]
