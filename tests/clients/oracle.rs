@@ -52,11 +52,12 @@ async fn a_check_names_each_kind_of_bad_source_and_needs_no_venue() {
     };
     assert_eq!(check(0)[4], "BTC-PERP (median) 50000.3 agreed");
     // The last would take all of that time, and the other test has it.
-    for (fault, words) in &FAULTS[..FAULTS.len() - 1] {
+    let medians = ["50000.3", "50000.1"].into_iter().chain(std::iter::repeat("50000.2"));
+    for ((fault, words), median) in FAULTS[..FAULTS.len() - 1].iter().zip(medians) {
         sources.say([sound[0], sound[1], *fault]);
         let said = check(1);
         assert_says(&said[3], words);
-        assert_eq!(said[4], "BTC-PERP (median) 50000.2 agreed", "{fault:?}");
+        assert_eq!(said[4], format!("BTC-PERP (median) {median} agreed"), "{fault:?}");
         sources.say([sound[0], Status(500), *fault]);
         assert_says(&check(1)[4], "LEFT OUT");
     }
@@ -136,8 +137,8 @@ async fn all_prices(venue: &Venue, market: MarketId) -> Vec<Price> {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_bad_price_reaches_a_block_and_a_market_is_left_out_while_too_few_sources_agree() {
     let (venue, market) = (Venue::start().await, MarketId(1));
-    // With the third, the median is 50,000.7. Without it, it is 50,000.4, which is also nearest to the tick 50,000.5.
-    let sound = [r#""50000.10""#, "5.00007e4", "50000.72"].map(Says::Price);
+    // Whatever the third says, the median lies between the first two, and is nearest to the tick 50,000.5.
+    let sound = [r#""50000.26""#, "5.00007e4", "50000.72"].map(Says::Price);
     let sources = Sources::start(sound).await;
     let oracle = Oracle::start(venue.path(), &sources.file(&["NEW-PERP"]), "oracle");
     oracle.await_metric(r#"left_out{market="NEW-PERP",reason="not_listed"} 1"#).await;
@@ -150,12 +151,14 @@ async fn no_bad_price_reaches_a_block_and_a_market_is_left_out_while_too_few_sou
     eventually("the market opens", async || has_mark(100_001).await).await;
 
     let ignored = r#"source_ignored{market="NEW-PERP",source="s2""#;
-    for (fault, _) in [0, 1, 2, 7, 12].map(|place| FAULTS[place]) {
+    for (place, median) in
+        [(0, "50000.7"), (1, "50000.26"), (2, "50000.48"), (7, "50000.48"), (12, "50000.48")]
+    {
         sources.say(sound);
         eventually("it counts again", async || !oracle.metrics().contains(ignored)).await;
-        sources.say([sound[0], sound[1], fault]);
+        sources.say([sound[0], sound[1], FAULTS[place].0]);
         oracle.await_metric(ignored).await;
-        oracle.await_metric("feeder_price{market=\"NEW-PERP\"} 50000.4\n").await;
+        oracle.await_metric(&format!("feeder_price{{market=\"NEW-PERP\"}} {median}\n")).await;
     }
     sources.say([sound[0], FAULTS[0].0, Nothing]);
     oracle.await_metric(r#"reason="too_few_agree"} 1"#).await;

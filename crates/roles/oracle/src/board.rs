@@ -35,6 +35,8 @@ pub struct MarketView {
     pub symbol: String,
     /// `None` if too few sources agree.
     pub price: Option<Decimal>,
+    /// Enough sources have had about that price at this moment or later.
+    pub(crate) seen: Option<Instant>,
     pub needed: usize,
     pub sources: Vec<SourceView>,
 }
@@ -100,16 +102,19 @@ impl Board {
             SourceView { name: feed.source.clone(), price, age, trouble, failures: slot.failures }
         };
         let mut sources = Vec::from_iter(market.feeds.iter().zip(slots).map(source));
-        let mut fresh = Vec::from_iter(sources.iter().filter_map(|it| it.price));
-        let price = agree(&mut fresh, market.needed, market.agree_bps);
+        let dated = |(source, slot): (&SourceView, &Slot)| {
+            Some((source.price?, slot.reading.and_then(|it| it.asked.checked_sub(it.age))?))
+        };
+        let mut fresh = Vec::from_iter(sources.iter().zip(slots).filter_map(dated));
+        let (price, seen) = agree(&mut fresh, market.needed, market.agree_bps).unzip();
         for source in &mut sources {
             let Some(own) = source.price else { continue };
             // With no price, it cannot be known which of them is wrong.
-            let is_far = |other: &Decimal| !own.is_near(*other, market.agree_bps);
-            if price.as_ref().map_or(fresh.iter().any(is_far), is_far) {
+            let is_far = |other| !own.is_near(other, market.agree_bps);
+            if price.map_or(fresh.iter().map(|it| it.0).any(is_far), is_far) {
                 source.trouble = Some(("far", format!("its price {own} is far from the others")));
             }
         }
-        MarketView { symbol: market.symbol.clone(), price, needed: market.needed, sources }
+        MarketView { symbol: market.symbol.clone(), price, seen, needed: market.needed, sources }
     }
 }

@@ -1,7 +1,7 @@
 //! Feeds a venue prices from other venues' public tickers.
 //!
 //! Each address is fetched by a task of its own, so a slow source holds up no other. A second loop takes the readings that are
-//! still fresh, and sends each market the median of those that agree. A market for which too few do is left out, and never
+//! still fresh, and sends each market their median, once. A market for which too few agree is left out, and never
 //! gets an older price in place of a new one: the venue knows what to do about silence. Prices are whole numbers of 10^-18
 //! from the text of the answer to the tick.
 
@@ -12,6 +12,7 @@ mod fetch;
 mod metrics;
 mod path;
 mod sending;
+mod sent;
 mod settings;
 mod ticker;
 

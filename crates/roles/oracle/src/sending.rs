@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidewater_client::{Failure, Sender};
-use tidewater_types::query::FullMarket;
+use tidewater_types::query::{self, FullMarket};
 use tidewater_types::{Action, Effect, MarketId, Outcome, Price, Refusal, Rejection};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::board::{Board, MarketView};
+use crate::sent::Sent;
 
 /// So a market that is listed later needs no restart.
 const READ_MARKETS_EVERY: Duration = Duration::from_secs(2);
@@ -50,6 +51,7 @@ pub async fn run(
     listed.changed().await?;
     let (mut ticks, mut in_flight, mut log) =
         (interval(board.settings.send_every), JoinSet::new(), Log::default());
+    let mut sent = HashMap::<MarketId, Sent>::new();
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
@@ -58,14 +60,17 @@ pub async fn run(
         }
         let (mut prices, mut left_out) = (Vec::new(), BTreeMap::new());
         for view in board.views() {
-            let price = in_ticks(
-                &view,
-                listed.borrow().as_ref().and_then(|it| it.get(&view.symbol)),
-                board.settings.max_jump,
-            );
-            log.note_market(&view, price.err());
-            match price {
-                Ok(price) => prices.push(price),
+            let listed = listed.borrow();
+            let priced =
+                in_ticks(&view, listed.as_ref().and_then(|it| it.get(&view.symbol)), board.settings.max_jump);
+            log.note_market(&view, priced.err());
+            match priced {
+                Ok((market, price, seen)) => {
+                    let its = sent.entry(market.id).or_insert_with(|| Sent::after(market.mark));
+                    if its.offer(price, seen, market.spec.max_leverage, Instant::now()) {
+                        prices.push((market.id, price));
+                    }
+                }
                 Err(why) => _ = left_out.insert(view.symbol, why),
             }
         }
@@ -95,16 +100,16 @@ async fn follow_markets(logins: watch::Receiver<Sender>, teller: watch::Sender<O
 }
 
 /// Sources that agree may all have been given the wrong symbol or unit, which `max_jump` is for.
-fn in_ticks(
+fn in_ticks<'a>(
     view: &MarketView,
-    listed: Option<&FullMarket>,
+    listed: Option<&'a FullMarket>,
     max_jump: u32,
-) -> Result<(MarketId, Price), &'static str> {
+) -> Result<(&'a query::MarketView, Price, Instant), &'static str> {
     let market = &listed.filter(|it| !it.delisted).ok_or("not_listed")?.view;
-    let price = view.price.ok_or("too_few_agree")?;
+    let (price, seen) = view.price.zip(view.seen).ok_or("too_few_agree")?;
     let ticks = price.to_ticks(market.spec.tick_picos().unsigned_abs()).ok_or("out_of_range")?;
     let is_near = ticks.max(market.mark).0 <= ticks.min(market.mark).0.saturating_mul(max_jump);
-    is_near.then_some((market.id, ticks)).ok_or("far_from_mark")
+    is_near.then_some((market, ticks, seen)).ok_or("far_from_mark")
 }
 
 fn settle(fate: Result<Outcome, Failure>, progress: &mut Progress, log: &mut Log) -> Result<()> {
