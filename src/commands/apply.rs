@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use tidewater_config::tls::{Authority, Rotation};
 use tidewater_config::{Change, ClusterFile, Folder};
-use tidewater_monitor::{Progress, Rollout, Sample, names};
+use tidewater_monitor::{Progress, Rollout, Running, Sample, names};
 use tidewater_types::NodeId;
 
 use super::edit::{self, Checked, PATIENCE};
@@ -67,8 +67,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         bail!("{} has gone", folder.cluster_file().display());
     };
     let rollout = Rollout { cluster: &plan.cluster, earlier, without: &args.without };
-    let step = check(&args, &rollout, before)?;
-    show(&args, &checked, before)?;
+    let running = Running::ask(&rollout, before, super::patience(PATIENCE)).map_err(refuse)?;
+    let step = check(&args, &rollout, before, &running)?;
+    show(&args, &plan.cluster, before, &running)?;
     if args.dry_run {
         print("\nThis was a dry run, so nothing has changed.")?;
         return Ok(ExitCode::SUCCESS);
@@ -90,24 +91,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn refuse(cause: String) -> anyhow::Error {
+    anyhow::anyhow!("{}. Nothing has changed", cause.trim_end_matches('.'))
+}
+
 /// Returns the step in replacing the authority that the hosts are to take.
-fn check(args: &Args, rollout: &Rollout<'_>, before: &ClusterFile) -> Result<Option<Rotation>> {
-    let refuse = |cause: String| anyhow::anyhow!("{}. Nothing has changed", cause.trim_end_matches('.'));
+fn check(
+    args: &Args,
+    rollout: &Rollout<'_>,
+    before: &ClusterFile,
+    running: &Running,
+) -> Result<Option<Rotation>> {
     let hosts = rollout.cluster.nodes_by_host();
     if let Some(host) = args.without.iter().find(|host| !hosts.contains_key(host.as_str())) {
         bail!("{host} cannot be left out: it is not in the host list");
     }
     args.edit.authority.map(|step| Authority::is_due(&before.folder, step)).transpose()?;
-    let (now, _) = Rollout { cluster: before, ..*rollout }
-        .look(&Vec::from_iter(before.processes()), super::patience(PATIENCE));
-    rollout.check_nodes(&now).map_err(refuse)?;
-    if let Some(loss) = rollout.lost_history(before, &now).filter(|_| !args.lose_history) {
+    let now = &running.now;
+    rollout.check_nodes(now).map_err(refuse)?;
+    running.check_folder(before).map_err(refuse)?;
+    if let Some(loss) = running.lost_history(rollout.cluster).filter(|_| !args.lose_history) {
         return Err(refuse(format!(
             "this edit could lose history: {loss}. To allow that, add --lose-history"
         )));
     }
-    let step = rollout.authority_step(args.edit.authority, &now)?;
-    let behind = step.map(|step| rollout.behind(step, &now)).transpose()?.unwrap_or_default();
+    let step = rollout.authority_step(args.edit.authority, now)?;
+    let behind = step.map(|step| rollout.behind(step, now)).transpose()?.unwrap_or_default();
     if !behind.is_empty() {
         return Err(refuse(format!(
             "this step in replacing the authority would cut off {}, which are not seen to have the step before. Start \
@@ -116,18 +125,22 @@ fn check(args: &Args, rollout: &Rollout<'_>, before: &ClusterFile) -> Result<Opt
         )));
     }
     if !args.edit.stopped {
-        let clearance = rollout.clearance(before, &now);
+        let clearance = rollout.clearance(&running.nodes, now);
         edit::require(&clearance)?;
         clearance.notes.iter().try_for_each(print)?;
     }
     Ok(step)
 }
 
-fn show(args: &Args, checked: &Checked<'_>, before: &ClusterFile) -> Result<()> {
-    let cluster = &checked.plan.cluster;
-    let mut lines = before.settings_changed_in(cluster);
-    let mut restarts = Vec::new();
-    for change in checked.plan.changes().filter(|_| cluster != before).unwrap_or_default() {
+/// The changes are counted from the nodes' files, so they include any that only the folder had.
+fn show(args: &Args, cluster: &ClusterFile, before: &ClusterFile, running: &Running) -> Result<()> {
+    let (mut lines, mut restarts) = (Vec::new(), Vec::new());
+    for line in running.files.iter().flat_map(|(_, file)| file.settings_changed_in(cluster)) {
+        if !lines.contains(&line) {
+            lines.push(line);
+        }
+    }
+    for change in running.files.iter().take(1).flat_map(|(_, file)| file.nodes_changed_in(cluster)) {
         match change {
             Change::Restart { node, .. } => restarts.push(node),
             _ => lines.push(change.to_string()),
@@ -164,17 +177,16 @@ fn hand_out<'a>(rollout: &Rollout<'a>, step: Option<Rotation>) -> Result<Failure
     }
     let mut failures = Failures::new();
     for nodes in turns.values() {
-        let (now, reached) = rollout.look(nodes, super::patience(PATIENCE));
+        let now = Sample::of(cluster, nodes, super::patience(PATIENCE));
         let running =
             rollout.progress(nodes, &now)?.into_iter().filter(|&(_, it)| it != Progress::NotRunning);
         let mut untried = BTreeMap::<_, Vec<NodeId>>::new();
         running.for_each(|(node, _)| untried.entry(cluster.host(node)).or_default().push(node));
         // Any of a host's nodes can take its files.
         while !untried.is_empty() {
-            let carriers =
-                Vec::from_iter(untried.values_mut().filter_map(Vec::pop).map(|it| (it, reached[&it])));
+            let carriers = Vec::from_iter(untried.values_mut().filter_map(Vec::pop));
             let results = tidewater_cluster::deliver(cluster, &carriers, HOST_PATIENCE)?;
-            for ((node, _), result) in carriers.into_iter().zip(results) {
+            for (node, result) in carriers.into_iter().zip(results) {
                 failures.insert(cluster.host(node), result.err().map(|error| format!("{error:#}")));
             }
             untried.retain(|host, nodes| failures[host].is_some() && !nodes.is_empty());
@@ -189,7 +201,8 @@ fn await_use(rollout: &Rollout<'_>, mut nodes: Vec<NodeId>) -> Result<()> {
     let start = Instant::now();
     while !nodes.is_empty() && start.elapsed() < HOST_PATIENCE {
         thread::sleep(LOOK_EVERY);
-        let progress = rollout.progress(&nodes, &rollout.look(&nodes, super::patience(PATIENCE)).0)?;
+        let progress =
+            rollout.progress(&nodes, &Sample::of(rollout.cluster, &nodes, super::patience(PATIENCE)))?;
         nodes.retain(|node| progress[node] == Progress::HasOtherFiles);
     }
     Ok(())
@@ -198,7 +211,7 @@ fn await_use(rollout: &Rollout<'_>, mut nodes: Vec<NodeId>) -> Result<()> {
 /// Returns whether nothing is left to do.
 fn report(rollout: &Rollout<'_>, failures: &Failures<'_>) -> Result<bool> {
     let (cluster, nodes) = (rollout.cluster, Vec::from_iter(rollout.processes()));
-    let (now, _) = rollout.look(&nodes, super::patience(PATIENCE));
+    let now = Sample::of(cluster, &nodes, super::patience(PATIENCE));
     let mut left = BTreeMap::<_, Vec<NodeId>>::new();
     for (node, progress) in
         rollout.progress(&nodes, &now)?.into_iter().filter(|&(_, it)| it != Progress::Done)
@@ -257,11 +270,7 @@ fn next_step(
     Some(match (progress, has_taken) {
         (Progress::NotRunning, Some(true)) => format!("On {host}, which has its files, start {all}"),
         (Progress::NotRunning, _) => {
-            let is_new = |node| {
-                !rollout.earlier.contains(node)
-                    || rollout.earlier.generation(node) != cluster.generation(node)
-            };
-            let silence = now.silent.get(&nodes[0]).filter(|_| !is_new(nodes[0]));
+            let silence = now.silent.get(&nodes[0]).filter(|_| rollout.earlier.shares(nodes[0], cluster));
             let cause = silence.map(|cause| format!(" (no answer: {cause})")).unwrap_or_default();
             format!(
                 "Copy {} to {host}, and there start {all}{cause}",

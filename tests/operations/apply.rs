@@ -16,9 +16,9 @@ use crate::support::{Running, all_agree, await_status, command, room_for_a_venue
 
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(2));
-const DONE: i32 = 0;
-const REFUSED: i32 = 2;
-const UNFINISHED: i32 = 3;
+pub const DONE: i32 = 0;
+pub const REFUSED: i32 = 2;
+pub const UNFINISHED: i32 = 3;
 
 fn expect(dir: &Path, flags: &str, code: i32, words: &[&str]) {
     let Output { status, stdout, stderr } =
@@ -31,7 +31,7 @@ fn expect(dir: &Path, flags: &str, code: i32, words: &[&str]) {
 }
 
 impl Deployment {
-    fn apply(&mut self, flags: &str, code: i32, words: &[&str]) {
+    pub fn apply(&mut self, flags: &str, code: i32, words: &[&str]) {
         let before = self.settings();
         expect(self.dir.path(), flags, code, words);
         assert!(code != REFUSED && !flags.contains("--dry-run") || before == self.settings(), "{flags}");
@@ -48,7 +48,7 @@ impl Deployment {
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
 
-    fn edit(&self, old: &str, new: &str) {
+    pub fn edit(&self, old: &str, new: &str) {
         let path = self.dir.path().join("hosts.toml");
         let list = fs::read_to_string(&path).unwrap();
         assert!(list.contains(old), "{list}");
@@ -59,7 +59,7 @@ impl Deployment {
         self.edit(&format!("'{}'", host(from)), &format!("'{}'", host(to)));
     }
 
-    fn await_success(&self) {
+    pub fn await_success(&self) {
         await_status(self.dir.path(), |status| all_agree(status) && status["problems"][0].is_null());
     }
 }

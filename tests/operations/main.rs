@@ -1,6 +1,7 @@
 //! The binary as an operator uses it, on real processes. Waits are generous, and no test times anything.
 
 mod apply;
+mod apply_midway;
 mod archives;
 mod backups;
 #[path = "../calm/mod.rs"]

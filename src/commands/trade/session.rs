@@ -123,12 +123,23 @@ impl Venue {
             path.display()
         );
         let cluster = ClusterFile::load(&path)?;
+        let mut options = self.options_in(&cluster, signer)?;
+        // A gateway keeps its ports until it restarts.
+        if let Some(earlier) = cluster.with_earlier_ports() {
+            let mut more = self.options_in(&earlier, signer)?.gateways;
+            more.retain(|it| options.gateways.iter().all(|known| known.address != it.address));
+            options.gateways.extend(more);
+        }
+        Ok((cluster, options))
+    }
+
+    fn options_in(&self, cluster: &ClusterFile, signer: &str) -> anyhow::Result<Options> {
         let patience = crate::commands::patience(PATIENCE);
-        let mut options = Options { patience, preferred: 1, ..Options::from_cluster(&cluster)? };
+        let mut options = Options { patience, preferred: 1, ..Options::from_cluster(cluster)? };
         ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
         options.gateways.rotate_left(self.gateway);
         if ROLES.contains(&signer) {
-            let private = Options::from_private_gateways(&cluster)?.gateways;
+            let private = Options::from_private_gateways(cluster)?.gateways;
             let as_private =
                 |it: &Endpoint| private.iter().find(|other| other.address == it.address).cloned();
             options.gateways = options.gateways.iter().filter_map(as_private).collect();
@@ -136,10 +147,10 @@ impl Venue {
                 !private.is_empty(),
                 "the {signer} needs a private gateway, and {} has none: run `tidewater init` again to add them, or write \
                  `private = true` under a gateway that has no proxy in front of it",
-                path.display()
+                cluster.folder.cluster_file().display()
             );
         }
-        Ok((cluster, options))
+        Ok(options)
     }
 }
 

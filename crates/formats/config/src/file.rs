@@ -193,7 +193,7 @@ impl ClusterFile {
         durable::replace(&path, &self.text().map_err(Error::at(&path))?)
     }
 
-    fn text(&self) -> Result<String, toml::ser::Error> {
+    pub fn text(&self) -> Result<String, toml::ser::Error> {
         let comment = self.leader_region.map(|region| format!("{LEADER_REGION} {region}\n"));
         Ok(comment.unwrap_or_default() + &toml::to_string(self)?)
     }
@@ -236,6 +236,18 @@ impl ClusterFile {
     /// A hash of how the venue began. A data folder is of use only to the venue that wrote it.
     pub fn venue_id(&self) -> Digest {
         Digest::of(&codec::encode(&(self.genesis(), self.first_shards.unwrap_or(self.shards))))
+    }
+
+    /// How an executor or a follower keeps the past.
+    pub fn retention(&self, node: NodeId) -> Retention {
+        let is_archive = matches!(node, NodeId::Follower(id) if self.follower(id).archive);
+        Retention { everything: is_archive || self.history.everything, ..self.history }
+    }
+
+    /// The size beyond which `node` deletes old blocks, if it does.
+    pub fn history_limit_mb(&self, node: NodeId) -> Option<u64> {
+        let has_blocks = matches!(node, NodeId::Executor(_) | NodeId::Follower(_));
+        self.history.discard_beyond_mb.filter(|_| has_blocks && !self.retention(node).everything)
     }
 
     /// A hash of the settings that nodes should share, and that they read only when they start.

@@ -32,7 +32,7 @@ impl Folder {
         self.0.join("cluster.toml")
     }
 
-    /// The cluster file from before a run of `init` that has yet to say what it changed.
+    /// The cluster file from before a run of `init` that has yet to say what it changed, or of `apply` that has left steps to take.
     pub(crate) fn reported_cluster_file(&self) -> PathBuf {
         self.0.join("cluster.before.toml")
     }

@@ -47,6 +47,19 @@ impl ClusterFile {
         listeners!(self, node, mut)
     }
 
+    /// This file with the addresses from before an edit that `apply` has not finished, if any differ. A node keeps those until
+    /// it restarts.
+    pub fn with_earlier_ports(&self) -> Option<Self> {
+        let (earlier, mut file) = (Self::load(&self.folder.reported_cluster_file()).ok()?, self.clone());
+        for node in self.processes().filter(|&node| self.shares(node, &earlier)) {
+            file.listeners_mut(node)
+                .into_iter()
+                .zip(earlier.listeners(node))
+                .for_each(|(it, old)| it.clone_from(old));
+        }
+        (file != *self).then_some(file)
+    }
+
     /// Where a node whose admin address is its host's loopback also serves it, over mutual TLS.
     pub fn remote_admin_address(&self, node: NodeId) -> Option<Address> {
         let (admin, host) = (self.admin_address(node), self.host(node));

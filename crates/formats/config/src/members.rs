@@ -68,6 +68,32 @@ impl ClusterFile {
         self.generations.values().copied().max().unwrap_or(0)
     }
 
+    /// A node that `other` has added, moved, replaced or removed, and this file has not. The revision cannot tell, since an edit
+    /// of an old copy raises that too.
+    pub fn older_member_than(&self, other: &Self) -> Option<NodeId> {
+        other.generations.iter().find(|(name, its)| self.generation(name.0) < **its).map(|(name, _)| name.0)
+    }
+
+    /// Whether both files have `node`, with the same key.
+    pub fn shares(&self, node: NodeId, other: &Self) -> bool {
+        self.contains(node) && other.contains(node) && self.generation(node) == other.generation(node)
+    }
+
+    /// Lists a gateway, follower or relay as `other` does, which must have it.
+    pub fn list_as(&mut self, node: NodeId, other: &Self) {
+        fn put<T: Clone, K: Ord>(all: &mut Vec<T>, entry: &T, number: fn(&T) -> K) {
+            all.retain(|it| number(it) != number(entry));
+            all.insert(all.partition_point(|it| number(it) < number(entry)), entry.clone());
+        }
+        match node {
+            NodeId::Gateway(id) => put(&mut self.gateways, other.gateway(id), |it| it.number),
+            NodeId::Follower(id) => put(&mut self.followers, other.follower(id), |it| it.number),
+            NodeId::Relay(id) => put(&mut self.relays, other.relay(id), |it| it.number),
+            _ => return,
+        }
+        self.generations.insert(NodeName(node), other.generation(node));
+    }
+
     /// Workers that were removed count too.
     pub fn most_shards_ever(&self) -> u8 {
         let counts = self

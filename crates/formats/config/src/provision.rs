@@ -59,11 +59,6 @@ impl Plan {
         Ok(reported.as_ref().map(|reported| revise::changes(reported, cluster, &issued)))
     }
 
-    /// As [`Self::write`] would return, but for certificates.
-    pub fn changes(&self) -> Option<Vec<Change>> {
-        self.reported.as_ref().map(|reported| revise::changes(reported, &self.cluster, &[]))
-    }
-
     pub fn note_reported(&self) -> Result<(), Error> {
         durable::remove(&self.cluster.folder.reported_cluster_file())
     }

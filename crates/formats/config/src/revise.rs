@@ -150,7 +150,12 @@ impl ClusterFile {
             && (before.settings_digest() != self.settings_digest() || differs())
     }
 
-    /// A line for each of the whole venue's settings that has another value in `next`.
+    /// The processes that differ in `next`.
+    pub fn nodes_changed_in(&self, next: &Self) -> Vec<Change> {
+        changes(self, next, &[])
+    }
+
+    /// A line for each of the whole venue's settings that has another value in `next`, and for each gateway's `private`.
     pub fn settings_changed_in(&self, next: &Self) -> Vec<String> {
         let settings = |file: &Self| {
             let mut table = toml::Table::try_from(file).unwrap_or_default();
@@ -159,7 +164,11 @@ impl ClusterFile {
             });
             table.insert("regions".into(), file.layout().regions.to_vec().into());
             table.extend(file.leader_region.map(|region| ("leader_region".into(), region.into())));
-            let mut flat = BTreeMap::new();
+            let in_both = file
+                .gateway_ids()
+                .filter(|&id| [self, next].iter().all(|it| it.contains(NodeId::Gateway(id))));
+            let private = |id| (format!("{}.private", NodeId::Gateway(id)), file.is_private(id).to_string());
+            let mut flat = BTreeMap::from_iter(in_both.map(private));
             for (key, value) in table {
                 match value {
                     toml::Value::Table(inner) => flat
@@ -186,8 +195,10 @@ impl ClusterFile {
                     .into(),
             );
         }
-        if next.revision() < self.revision() {
-            return Err("it is now an older one, which may let in machines that were shut out since".into());
+        if let Some(node) = next.older_member_than(self) {
+            return Err(format!(
+                "it is now an older one, or an edit of that, which may let in a machine that was shut out as {node}"
+            ));
         }
         next.renumbered_since(self).map_or(Ok(()), |node| {
             Err(format!(

@@ -10,16 +10,12 @@ use tidewater_node::Delivery;
 use tidewater_types::NodeId;
 use tokio_rustls::TlsConnector;
 
-use crate::status::{dial, each_in_time, request};
+use crate::status::{at_either_port, dial, each_in_time, request};
 
-/// Gives each of `carriers` the files that `init` wrote for its host. Each comes with the cluster file that has its present ports.
-pub fn deliver(
-    cluster: &ClusterFile,
-    carriers: &[(NodeId, &ClusterFile)],
-    patience: Duration,
-) -> Result<Vec<Result<()>>> {
+/// Gives each of `carriers` the files that `init` wrote for its host.
+pub fn deliver(cluster: &ClusterFile, carriers: &[NodeId], patience: Duration) -> Result<Vec<Result<()>>> {
     let connector = TlsConnector::from(tls::monitor_config(cluster)?);
-    Ok(each_in_time(carriers, patience, async |&(node, listening): &(NodeId, &ClusterFile)| {
+    let give = async |node: NodeId, listening: &ClusterFile| {
         let address =
             listening.remote_admin_address(node).unwrap_or_else(|| listening.admin_address(node).clone());
         // The files hold keys, which a machine that this one has replaced must never get.
@@ -37,5 +33,8 @@ pub fn deliver(
         let verdict: Result<(), String> =
             serde_json::from_slice(&answer).with_context(|| String::from_utf8_lossy(&answer).into_owned())?;
         verdict.map_err(|cause| anyhow!("{node} refuses them: {cause}"))
+    };
+    Ok(at_either_port(cluster, carriers, |file, nodes| {
+        each_in_time(nodes, patience, async |&node| give(node, file).await)
     }))
 }

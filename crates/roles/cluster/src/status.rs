@@ -31,11 +31,15 @@ pub fn fetch(cluster: &ClusterFile, processes: &[NodeId], patience: Duration) ->
         ensure!(reports.iter().any(|report| report.node.0 == node), "another node answers there");
         Ok(reports)
     };
-    processes
-        .iter()
-        .zip(ask_all(cluster, processes, (&Method::GET, "/status"), patience))
-        .map(check)
-        .collect()
+    at_either_port(cluster, processes, |file, nodes| {
+        nodes.iter().zip(ask_at(file, nodes, (&Method::GET, "/status"), patience)).map(check).collect()
+    })
+}
+
+/// The cluster file that `node` goes by.
+pub fn cluster_file(cluster: &ClusterFile, node: NodeId, patience: Duration) -> Result<ClusterFile> {
+    let text: String = ask_all(cluster, &[node], (&Method::GET, "/cluster"), patience).remove(0)?;
+    Ok(ClusterFile::parse(&text, &cluster.folder.cluster_file())?)
 }
 
 /// What each worker remembers of throttling a holder, which may have been dealt to any shard.
@@ -70,7 +74,38 @@ pub fn finalize(
     ask_all(cluster, &[leader], (&Method::POST, &order.path()), patience).remove(0)
 }
 
+/// Where `ask` fails, it is tried again at the port that the node has if it has not restarted since an edit.
+pub(crate) fn at_either_port<T>(
+    cluster: &ClusterFile,
+    nodes: &[NodeId],
+    ask: impl Fn(&ClusterFile, &[NodeId]) -> Vec<Result<T>>,
+) -> Vec<Result<T>> {
+    let mut answers = ask(cluster, nodes);
+    if let Some(earlier) = answers.iter().any(Result::is_err).then(|| cluster.with_earlier_ports()).flatten()
+    {
+        let (again, failures): (Vec<NodeId>, Vec<_>) = (nodes.iter().copied().zip(&mut answers))
+            .filter(|(node, it)| it.is_err() && earlier.admin_address(*node) != cluster.admin_address(*node))
+            .unzip();
+        for (first, second) in failures.into_iter().zip(ask(&earlier, &again)) {
+            *first = match (&first, second) {
+                (Err(first), Err(second)) => Err(anyhow!("{first:#}. At its earlier port: {second:#}")),
+                (_, second) => second,
+            };
+        }
+    }
+    answers
+}
+
 fn ask_all<T: DeserializeOwned + Send>(
+    cluster: &ClusterFile,
+    nodes: &[NodeId],
+    call: (&Method, &str),
+    patience: Duration,
+) -> Vec<Result<T>> {
+    at_either_port(cluster, nodes, |file, nodes| ask_at(file, nodes, call, patience))
+}
+
+fn ask_at<T: DeserializeOwned + Send>(
     cluster: &ClusterFile,
     nodes: &[NodeId],
     call: (&Method, &str),

@@ -3,12 +3,12 @@
 
 use tidewater_cluster::{Report, status};
 use tidewater_types::epoch::{Lineage, Plan};
-use tidewater_types::{Epoch, NodeId, QUORUM};
+use tidewater_types::{Epoch, Height, NodeId, QUORUM};
 
 use crate::Sample;
 
 /// The metrics that are of a process, whatever history it is in.
-const OF_THE_PROCESS: [&str; 14] = [
+const OF_THE_PROCESS: [&str; 15] = [
     "authorities_digest",
     "build",
     "cluster_file_digest",
@@ -16,6 +16,7 @@ const OF_THE_PROCESS: [&str; 14] = [
     "epoch_id",
     "epoch_planned",
     "epoch_tag",
+    "feed_source",
     "issuer_digest",
     "links_to_review",
     "members_digest",
@@ -83,8 +84,45 @@ impl Sample {
     }
 }
 
+/// Fails with the cause if a cluster file with this plan could take nodes out of the venue's history.
+pub(crate) fn check_plan(plan: Plan, now: &Sample) -> Result<(), String> {
+    let trading = now.trading_history(plan).map(|it| it.epoch);
+    let planned = now.metrics("epoch_planned", &[]).map(|(_, it)| Epoch(it.value as u16));
+    let later = Vec::from_iter(planned.filter(|&it| it > plan.epoch));
+    if let Some(epoch) = trading.filter(|it| later.contains(it)) {
+        return Err(format!(
+            "the venue trades in epoch {epoch}, and this folder's cluster file names {}. Use the folder in which that epoch \
+             was planned, or run `tidewater keep-epoch`",
+            plan.epoch
+        ));
+    }
+    if let Some(epoch) = later.first().filter(|_| trading.is_none()) {
+        return Err(format!(
+            "nodes have a plan for epoch {epoch}, and this folder's cluster file names {}. Use the folder in which that epoch \
+             was planned",
+            plan.epoch
+        ));
+    }
+    unused_plan(plan, now).map_or(Ok(()), Err)?;
+    // Only a commit shows it. The old replicas may be down, and come back.
+    let shows_a_commit = |&node: &NodeId| {
+        let says = |name| now.gauge(node, name).unwrap_or(0.0);
+        let has_a_tag = (says("epoch"), says("epoch_id")) == (plan.epoch.0.into(), plan.id.into())
+            && says("epoch_tag") > 0.0;
+        has_a_tag || Height(says("height") as u64).epoch() >= plan.epoch
+    };
+    if now.reports.keys().any(shows_a_commit) {
+        return Ok(());
+    }
+    Err(format!(
+        "the cluster file plans epoch {}, and no node has a block of that. Carry the plan out first. If the venue comes back \
+         without it, give it up with `tidewater keep-epoch`",
+        plan.epoch
+    ))
+}
+
 /// A gateway that got this plan would leave the replicas that trade.
-pub(crate) fn unused_plan(plan: Plan, now: &Sample) -> Option<String> {
+fn unused_plan(plan: Plan, now: &Sample) -> Option<String> {
     let history = now.trading_history(plan).filter(|it| it.epoch < plan.epoch)?;
     Some(format!(
         "The cluster file plans epoch {}, and four replicas are caught up in epoch {}. Carry the plan out, or give it up \

@@ -3,7 +3,6 @@
 //! Both answers come from what the nodes say. So they hold however an earlier `init` or `apply` ended.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewater_config::tls::{Rotation, Trust};
 use tidewater_config::{ClusterFile, Error};
@@ -16,7 +15,7 @@ use crate::{Clearance, Sample};
 pub struct Rollout<'a> {
     /// The file that is handed out.
     pub cluster: &'a ClusterFile,
-    /// One that nodes may have started with. They keep its ports until they restart.
+    /// The one from before the edit.
     pub earlier: &'a ClusterFile,
     /// Hosts to leave out.
     pub without: &'a [String],
@@ -36,24 +35,6 @@ impl Rollout<'_> {
         self.cluster
             .processes()
             .filter(|&node| !self.without.iter().any(|host| host == self.cluster.host(node)))
-    }
-
-    /// Also returns the file by whose ports each process was reached.
-    pub fn look(&self, nodes: &[NodeId], patience: Duration) -> (Sample, BTreeMap<NodeId, &ClusterFile>) {
-        let mut now = Sample::of(self.cluster, nodes, patience);
-        let mut reached = BTreeMap::from_iter(now.reports.keys().map(|&node| (node, self.cluster)));
-        let has_other_ports = |&node: &NodeId| {
-            self.earlier.contains(node)
-                && self.earlier.generation(node) == self.cluster.generation(node)
-                && self.earlier.admin_address(node) != self.cluster.admin_address(node)
-        };
-        let again = Vec::from_iter(now.silent.keys().copied().filter(has_other_ports));
-        for (node, report) in Sample::of(self.earlier, &again, patience).reports {
-            now.silent.remove(&node);
-            now.reports.insert(node, report);
-            reached.insert(node, self.earlier);
-        }
-        (now, reached)
     }
 
     pub fn progress(&self, processes: &[NodeId], now: &Sample) -> Result<BTreeMap<NodeId, Progress>, Error> {
@@ -88,7 +69,7 @@ impl Rollout<'_> {
 
     /// Fails with the cause if the nodes cannot take files, or these would send some into another history.
     pub fn check_nodes(&self, now: &Sample) -> Result<(), String> {
-        if now.reports.is_empty() {
+        if now.metrics("build", &[]).next().is_none() {
             return Err("no node answers. For a venue that is stopped, run `tidewater init` and copy the hosts' folders".into());
         }
         let builds = BTreeMap::from_iter(now.metrics("build", &[]));
@@ -104,17 +85,7 @@ impl Rollout<'_> {
                 names(&old)
             ));
         }
-        let plan = self.cluster.plan();
-        let is_planned =
-            |epoch| now.metrics("epoch_planned", &[]).any(|(_, it)| it.value == f64::from(epoch));
-        match now.trading_history(plan).filter(|it| it.epoch > plan.epoch && is_planned(it.epoch.0)) {
-            Some(history) => Err(format!(
-                "the venue trades in epoch {}, and this folder's cluster file names {}. Use the folder in which that epoch \
-                 was planned, or run `tidewater keep-epoch`",
-                history.epoch, plan.epoch
-            )),
-            None => crate::epochs::unused_plan(plan, now).map_or(Ok(()), Err),
-        }
+        crate::epochs::check_plan(self.cluster.plan(), now)
     }
 
     /// Whether trading would go on without the machines that the file shuts out, and that still take part. `running` is the
@@ -135,38 +106,6 @@ impl Rollout<'_> {
         all.causes.extend(edge.causes);
         all.notes.extend(edge.notes);
         Clearance { ok: all.ok && edge.ok, ..all }
-    }
-
-    /// How the file would lose old blocks that the venue now keeps under `running`.
-    pub fn lost_history(&self, running: &ClusterFile, now: &Sample) -> Option<String> {
-        let (cluster, limit) =
-            (self.cluster, |file: &ClusterFile| file.history.discard_beyond_mb.unwrap_or(u64::MAX));
-        if let (Some(store), None) = (&running.store, &cluster.store) {
-            return Some(format!(
-                "it removes the store {}, which may have the only copy of old blocks",
-                store.url
-            ));
-        }
-        if cluster.store.is_some() || cluster.history.discard_beyond_mb.is_none() {
-            return None;
-        }
-        let archives =
-            running.follower_ids().filter(|&id| running.follower(id).archive).map(NodeId::Follower);
-        let (staying, going): (Vec<_>, Vec<_>) =
-            archives.partition(|&node| cluster.admits(node, running.generation(node)).is_ok());
-        let whole_from = |&node: &NodeId| now.gauge(node, "archive_whole_from_block").map(|it| it as u64);
-        let has_fetched = |node: &&NodeId| now.gauge(**node, "archive_fetching") == Some(0.0);
-        let kept_from = staying.iter().filter(has_fetched).filter_map(whole_from).min().unwrap_or(u64::MAX);
-        if let Some(node) = going.iter().find(|node| whole_from(node).is_some_and(|from| from < kept_from)) {
-            return Some(format!(
-                "it shuts out the archive {node}, and no other has all of its blocks. Add the new archive first, and wait \
-                 until `tidewater status` exits 0"
-            ));
-        }
-        (limit(cluster) < limit(running) && kept_from > 1).then(|| {
-            "`discard_beyond_mb` would delete old blocks, and neither a store nor an archive has them all"
-                .to_owned()
-        })
     }
 
     /// The step in replacing the authority that the hosts would now take: `asked`, or else one that they have yet to finish.

@@ -30,7 +30,7 @@ pub(crate) fn is_retiring(cluster: &ClusterFile, node: NodeId) -> bool {
 pub(crate) fn problem(cluster: &ClusterFile, now: &Sample) -> Option<(NodeName, String)> {
     let first = NodeId::Worker(ReplicaId(0), Shard(cluster.wanted_shards()));
     let retired = (cluster.contains(first) && check_retired(cluster, now).is_ok()).then(|| {
-        (first, "and all other workers beyond `keep_shards` are retired. Run `tidewater init` again to remove them".into())
+        (first, "and all other workers beyond `keep_shards` are retired. Run `tidewater apply` or `init` again to remove them".into())
     });
     unfinished(cluster, now).or(retired).map(|(node, problem)| (NodeName(node), problem))
 }

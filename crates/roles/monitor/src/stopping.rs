@@ -1,12 +1,15 @@
 //! May these nodes be stopped now? The replicas decide, so that one dead gateway among hundreds holds up no runbook.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
-use tidewater_config::ClusterFile;
+use tidewater_config::{ClusterFile, NodeName};
 use tidewater_types::{GatewayId, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::Sample;
 use crate::certificates::would_lose_its_public_certificate;
 use crate::hashes::Hashes;
+use crate::sample::label;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Clearance {
@@ -26,12 +29,17 @@ impl Clearance {
         this.judge_gateways(nodes, cluster, now);
         let relays = Vec::from_iter(nodes.iter().copied().filter(|it| matches!(it, NodeId::Relay(_))));
         let starves = |&it: &NodeId| {
-            !nodes.contains(&it)
+            !relays.is_empty()
+                && !nodes.contains(&it)
                 && may_be_fed_through(it, &relays, cluster, now)
                 && !is_fed(it, &relays, cluster, now)
         };
         if let Some(gateway) = cluster.gateway_ids().map(NodeId::Gateway).find(starves) {
             this.causes.push(format!("No other relay could feed {gateway}."));
+            if now.metrics("needs_restart", &[]).any(|(node, it)| node.replica().is_none() && it.value > 0.0)
+            {
+                this.causes.push("Gateways and relays use new relays only once they have restarted.".into());
+            }
         }
         for archive in cluster.follower_ids().filter(|&id| cluster.follower(id).archive).map(NodeId::Follower)
         {
@@ -134,17 +142,42 @@ pub(crate) fn is_alive(node: NodeId, now: &Sample) -> bool {
 
 /// Whether relays that are ready, and not `stopped`, lead from an executor to `node`.
 fn is_fed(node: NodeId, stopped: &[NodeId], cluster: &ClusterFile, now: &Sample) -> bool {
-    let passes_on =
-        |it| !stopped.contains(&it) && not_ready(it, now).is_none() && is_fed(it, stopped, cluster, now);
-    cluster.feed_sources(node).into_iter().any(|source| source.replica().is_some() || passes_on(source))
+    let passes_on = |it| !stopped.contains(&it) && not_ready(it, now).is_none();
+    upstream_of(node, cluster, now, passes_on).iter().any(|source| source.replica().is_some())
 }
 
 /// Whether one of the `stopped` relays may be on the way to `node`.
 fn may_be_fed_through(node: NodeId, stopped: &[NodeId], cluster: &ClusterFile, now: &Sample) -> bool {
-    let mut relays = cluster.feed_sources(node).into_iter().filter(|it| it.replica().is_none());
-    relays.any(|it| {
-        may_be_ready(it, now) && (stopped.contains(&it) || may_be_fed_through(it, stopped, cluster, now))
-    })
+    let upstream = upstream_of(node, cluster, now, |it| may_be_ready(it, now));
+    stopped.iter().any(|it| upstream.contains(it))
+}
+
+/// The executors and relays from which feeds reach `node`, through relays that pass them on.
+fn upstream_of(
+    node: NodeId,
+    cluster: &ClusterFile,
+    now: &Sample,
+    passes_on: impl Fn(NodeId) -> bool,
+) -> BTreeSet<NodeId> {
+    let (mut found, mut next) = (BTreeSet::new(), feed_sources(node, cluster, now));
+    while let Some(source) = next.pop() {
+        if (source.replica().is_some() || passes_on(source)) && found.insert(source) {
+            next.extend(feed_sources(source, cluster, now));
+        }
+    }
+    found
+}
+
+/// A node keeps those that it started with. One that is silent, or of release 0.6.0 or earlier, does not say which.
+fn feed_sources(node: NodeId, cluster: &ClusterFile, now: &Sample) -> Vec<NodeId> {
+    match now.reports.get(&node).filter(|_| now.gauge(node, "needs_restart").is_some()) {
+        Some(report) => {
+            let own = report.status.metrics.iter().filter(|it| it.name == "feed_source");
+            own.filter_map(|it| label(it, "source")?.parse().ok()).map(|NodeName(it)| it).collect()
+        }
+        None if cluster.contains(node) => cluster.feed_sources(node),
+        None => Vec::new(),
+    }
 }
 
 /// Each node of these replicas that says it has no link to its like in another of them.

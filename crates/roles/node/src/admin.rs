@@ -89,6 +89,7 @@ pub(crate) fn open(
         .route("/ready", get(ready))
         .route("/metrics", get(prometheus))
         .route("/status", get(status))
+        .route("/cluster", get(cluster_file))
         .route("/throttles", get(throttles))
         .route("/finalize", post(finalize))
         .with_state(admin)
@@ -138,6 +139,11 @@ async fn watch_throttles(admin: Arc<Admin>, mut writer: ThrottleWriter) {
         added.extend(log.note_shards(at_ms, shards));
         writer.append(at_ms, added);
     }
+}
+
+/// The one that the node goes by, whatever its folder holds by now.
+async fn cluster_file(State(admin): Remotes) -> Json<String> {
+    Json(admin.remotes[0].cluster.borrow().text().unwrap_or_default())
 }
 
 async fn throttles(State(admin): Remotes, Query(query): Query<ThrottleQuery>) -> Json<Throttles> {

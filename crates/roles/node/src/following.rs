@@ -38,6 +38,13 @@ impl Following {
         status.add("authorities_digest", &[], trust.authorities.into());
         status.add("issuer_digest", &[], trust.issuer.unwrap_or(0).into());
         self.figures.iter().for_each(|&(name, value)| status.add(name, &[], value.into()));
+        let (node, started_with) = (self.node, &self.started_with);
+        for source in started_with.feed_sources(node) {
+            status.add("feed_source", &[("source", &source.to_string())], 1.0);
+        }
+        if let Some(limit_mb) = started_with.history_limit_mb(node) {
+            status.add("archive_limit_bytes", &[], limit_mb as f64 * 1e6);
+        }
     }
 }
 

@@ -109,8 +109,7 @@ pub(crate) fn run(
             let follower = cluster.follower(id);
             data::keep_archive(&folder, follower.archive)?;
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
-            let history =
-                Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
+            let history = cluster.retention(node);
             let (executor, mut archivist) =
                 executor(cluster, node, role, history, disk_waking(&mut driver, bell.ring.clone())?)?;
             archivist

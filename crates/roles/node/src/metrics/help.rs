@@ -21,6 +21,7 @@ archive_awaits_input         1 while the archive lacks input that another node m
 archive_fetching             1 while the archive lacks anything old that may yet be fetched or made again
 archive_gaps                 Ranges of blocks that the archive lacks
 archive_lag_seconds          The span of executed blocks that are not archived yet
+archive_limit_bytes          The size beyond which this node deletes old blocks, if it started with `discard_beyond_mb`
 archive_oldest_block         The number of the oldest block that the archive has
 archive_queued_bytes         Blocks that the archivist's thread has yet to take from the executor
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
@@ -40,6 +41,7 @@ issuer_digest                A digest of the authority that issued this node's c
 links_to_review              Links whose certificates have yet to be checked against new authorities
 cluster_file_digest          A digest of the cluster file that this node goes by
 members_revision             The newest generation of any node in its cluster file
+feed_source                  1 for each node from which a gateway or relay can get its feeds, until it restarts
 needs_restart                1 if its cluster file has changed a setting that it reads only when it starts
 public_certificate_expiry_seconds  The Unix time at which the gateway's public certificate expires
 public_certificate_failing   1 while the gateway cannot use the files of its public certificate
