@@ -4,7 +4,8 @@ Each entry records one design decision: the problem, the options that were tried
 Entries describe the build of their day, in its words. [The manual](../README.md#documentation) describes today's.
 Older entries say *stake* for an order group, *bag* for a slot set, *courier* for the I/O thread, *gait* for a stall report, and *twin* for a duplicate or a second engine.
 
-Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0e7f5e17, and 0.5.0 is ea6f509f.
+Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0e7f5e17, 0.5.0 is ea6f509f, and 0.6.0 is af35f341.
+Entries that were written after af35f341 and before rules 7 were opened say 0.6.0 and rules 6 for what became 0.7.0 and rules 7.
 
 [bugs/](bugs/README.md) lists the bugs, each of which has an entry of its own.
 
@@ -13,6 +14,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | decision | entry |
 |---|---|
 | Telling a full link from a busy host | [a-queue-or-a-busy-host](a-queue-or-a-busy-host.md) |
+| A lost replica compares its data before it gives that up | [comparing-lost-replicas](comparing-lost-replicas.md) |
 | A preferred region for the leader | [leader-region](leader-region.md) |
 | How batches are proved, and what a vote rests on | [certified-dag](certified-dag.md) |
 | One lasting leader, and no lock-step rounds | [anchors-and-rounds](anchors-and-rounds.md) |
@@ -229,4 +231,6 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, 0.3.0 is 51c933f9, 0.4.0 is 0
 | The same for the later fixes, and which claims that nothing can be done hold | [later-changed-tests](later-changed-tests.md) |
 | Tests of real processes that do not depend on luck | [tests-without-luck](tests-without-luck.md) |
 | Putting three of them back, and two blunt ambushes | [checks-put-back](checks-put-back.md) |
+| One verdict for the same code | [a-steady-ci](a-steady-ci.md) |
+| What pins rules 6, and what had to move to rules 7 | [opening-rules-7](opening-rules-7.md) |
 | What belongs in the manual | [short-manual](short-manual.md) |

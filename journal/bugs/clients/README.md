@@ -61,3 +61,15 @@
 | Orders outlived a cancel-all, with keys from the repository's own recipe | [recipes-keys-did-not-rise](recipes-keys-did-not-rise.md) |
 | A living client kept a dead one's orders on the book | [living-client-kept-a-dead-ones-orders](living-client-kept-a-dead-ones-orders.md) |
 | A client learned too late that its gateway was cut off | [slow-pings-made-failover-late](slow-pings-made-failover-late.md) |
+| A cancel that was made just after the machine woke had expired already | [cancel-after-a-sleep-expired](cancel-after-a-sleep-expired.md) |
+| The cancel of a chain succeeded, and the agent's order at its root then filled | [cancel-many-left-an-agents-order](cancel-many-left-an-agents-order.md) |
+| One failed signature logged a TypeScript sender out for good | [failed-signature-logged-a-sender-out](failed-signature-logged-a-sender-out.md) |
+| At the moment of `finalize`, one client could disarm the others' switches | [lagging-gateway-disarmed-all](lagging-gateway-disarmed-all.md) |
+| A public certificate locked out the Python and TypeScript clients that trust `ca.pem` | [public-certificate-locked-clients-out](public-certificate-locked-clients-out.md) |
+| One form ended the whole page | [screen-one-form-ended-the-page](screen-one-form-ended-the-page.md) |
+| A stop that had fired showed a price 5% from its fill | [screen-showed-a-stops-limit-as-its-price](screen-showed-a-stops-limit-as-its-price.md) |
+| The screen never told of fills during a break in the connection | [screen-skipped-fills-in-a-break](screen-skipped-fills-in-a-break.md) |
+| On the screen, a changed stop traded beside its successor | [screen-stops-traded-twice](screen-stops-traded-twice.md) |
+| On a phone, a tap on a message pressed Cancel all | [screen-tap-went-through-a-message](screen-tap-went-through-a-message.md) |
+| On a translated page, the button said Buy and placed a sell | [screen-translated-buy-sold](screen-translated-buy-sold.md) |
+| Orders from before a cancel-all were placed after it, and others 35 s after the call | [waiting-orders-outlived-a-cancel-all](waiting-orders-outlived-a-cancel-all.md) |

@@ -44,3 +44,4 @@
 | A plain reduce-only order evicted a stop that had fired | [plain-order-evicted-a-fired-stop](plain-order-evicted-a-fired-stop.md) |
 | A holder with no share left could not close in an unsettled market | [close-was-barred-for-its-share](close-was-barred-for-its-share.md) |
 | A living client kept a dead one's orders on the book | [clients-shared-a-switch](clients-shared-a-switch.md) |
+| "Disarm every switch" was answered `Done`, and left one armed | [disarming-all-left-one-armed](disarming-all-left-one-armed.md) |

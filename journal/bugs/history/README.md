@@ -106,3 +106,6 @@
 | After a restore, `backup` and `verify` passed an archive follower that had a gap | [restored-archive-kept-a-replicas-mark](restored-archive-kept-a-replicas-mark.md) |
 | After a restore, an archive follower gets no past while the store refuses writes | [archive-waits-for-a-writable-store](archive-waits-for-a-writable-store.md) |
 | A read of the past could miss a block that its client had seen | [stale-read-after-a-snapshot](stale-read-after-a-snapshot.md) |
+| A mistyped `--after-epoch` gave confirmed orders a false height | [far-epoch-gave-a-false-height](far-epoch-gave-a-false-height.md) |
+| With nearly full disks, rejected orders got cancels throttled and cut the SDKs off | [full-disks-hurt-cancels](full-disks-hurt-cancels.md) |
+| `verify` passed a backup that `backup` called not whole | [verify-passed-a-hole-in-the-last-fates](verify-passed-a-hole-in-the-last-fates.md) |

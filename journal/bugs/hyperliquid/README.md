@@ -90,3 +90,8 @@
 | A modify that had ended half a pair said that it changed nothing | [modify-of-a-pair-changed-nothing](modify-of-a-pair-changed-nothing.md) |
 | A market stop within a basis point of its trigger might never fill | [stop-that-could-not-slip](stop-that-could-not-slip.md) |
 | Six fields and rules of Hyperliquid's were missing | [fields-that-were-passed-over](fields-that-were-passed-over.md) |
+| `userEvents` said that the venue had cancelled an order that had filled | [filled-order-was-called-cancelled](filled-order-was-called-cancelled.md) |
+| `orderUpdates` called an open order's cloid rejected | [missed-replace-was-shown-as-an-order](missed-replace-was-shown-as-an-order.md) |
+| A modify by cloid at a second gateway left both orders open | [modify-rested-on-an-old-read](modify-rested-on-an-old-read.md) |
+| A modify with `"a": true` ran after the cancel of its cloid | [placed-modify-lost-its-cloid](placed-modify-lost-its-cloid.md) |
+| A subscription beyond the holder's limit was confirmed, and stayed silent | [refused-subscription-was-confirmed](refused-subscription-was-confirmed.md) |

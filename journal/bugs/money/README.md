@@ -84,3 +84,9 @@
 | One wrong price after a fall closed winners past a bid | [rebound-skipped-the-book](rebound-skipped-the-book.md) |
 | A new market traded at the typed price before any oracle had priced it | [new-market-traded-with-no-oracle](new-market-traded-with-no-oracle.md) |
 | A payment of rules 4 was paid again, and a stop of rules 4 went with a switch | [rules-4-left-payments-and-stops-unnoted](rules-4-left-payments-and-stops-unnoted.md) |
+| An account with 1,022 positions was not liquidated, and that was right | [a-wide-account-was-not-liquidated](a-wide-account-was-not-liquidated.md) |
+| One owner's repeated `close` kept another customer's breached position open | [closes-put-off-others-closings](closes-put-off-others-closings.md) |
+| A closing went on by terms, or for a position, that had gone | [closings-outlived-their-cause](closings-outlived-their-cause.md) |
+| A later closing took the place of an earlier one | [closings-replaced-each-other](closings-replaced-each-other.md) |
+| One wrong oracle of three opened a stale or new market at its own price | [one-wrong-oracle-opened-a-stale-market](one-wrong-oracle-opened-a-stale-market.md) |
+| Resting orders filled past an agent's total value | [resting-orders-passed-a-total-value](resting-orders-passed-a-total-value.md) |

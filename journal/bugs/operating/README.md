@@ -86,3 +86,17 @@
 | `status` advised moving the data of a worker that had long followed its primary | [stale-advice-to-move-data](stale-advice-to-move-data.md) |
 | `trace` charged a gateway's stall to the customer | [trace-hid-a-gateways-stall](trace-hid-a-gateways-stall.md) |
 | A throttled maker was shown as not throttled, and its figures jumped | [throttled-maker-shown-as-admitted](throttled-maker-shown-as-admitted.md) |
+| A panel of the dashboard had no data, and its test failed by chance | [a-gateways-wait-had-no-series](a-gateways-wait-had-no-series.md) |
+| `apply` handed out a forced start that was only planned | [apply-handed-out-an-unused-plan](apply-handed-out-an-unused-plan.md) |
+| `apply` let `everything = true` go, and the only copy of old blocks was deleted | [apply-let-everything-go](apply-let-everything-go.md) |
+| `apply` shut out the only archive that had the old blocks | [apply-shut-out-the-only-archive](apply-shut-out-the-only-archive.md) |
+| `apply` shut out the relays that every gateway still used | [apply-shut-out-the-relays-in-use](apply-shut-out-the-relays-in-use.md) |
+| `apply` from a backup of the folder brought back a limit unseen, and old blocks were deleted | [apply-trusted-the-folders-settings](apply-trusted-the-folders-settings.md) |
+| An archive that was cut off counted as having every block | [archive-that-was-behind-counted-as-whole](archive-that-was-behind-counted-as-whole.md) |
+| `operator enrol` could not finish over a slow path | [enrol-over-a-slow-path](enrol-over-a-slow-path.md) |
+| The oracle's price lay outside the sound sources', with one of three wrong | [feeder-price-outside-the-sound-sources](feeder-price-outside-the-sound-sources.md) |
+| `tidewater oracle` stretched a wick of half a second, and a sound account was liquidated | [feeder-stretched-a-wick](feeder-stretched-a-wick.md) |
+| A backup of the folder undid a move, and let a removed gateway back in | [old-folder-let-a-gateway-back-in](old-folder-let-a-gateway-back-in.md) |
+| A removed archive's number came back as a plain follower, which deleted the only copy of old blocks | [removed-archive-came-back-plain](removed-archive-came-back-plain.md) |
+| After `first_port` changed, `status` saw no node, and never allowed the first restart | [status-blind-after-first-port](status-blind-after-first-port.md) |
+| `up --still` undid a price that was posted by hand, and answered `done` | [still-venue-undid-a-price](still-venue-undid-a-price.md) |

@@ -67,3 +67,6 @@
 | A stopped venue followed four strays that traded on 0.4.0 | [four-undated-strays-took-over](four-undated-strays-took-over.md) |
 | Blocks stopped for 360 ms when all of a leader's disks hung | [hung-leader-named-no-successor](hung-leader-named-no-successor.md) |
 | A primary that stood in for its worker waited again after each commit | [stand-in-waited-after-each-commit](stand-in-waited-after-each-commit.md) |
+| A mistaken `--lost` emptied the last replicas before any epoch had begun | [mistaken-plan-emptied-the-survivors](mistaken-plan-emptied-the-survivors.md) |
+| A new machine followed a start that 0.5.0 had forced, even one that was given up | [new-machine-followed-an-abandoned-start](new-machine-followed-an-abandoned-start.md) |
+| The manual's cure for a stalled forced start undid confirmed withdrawals | [same-survivors-undid-confirmed-withdrawals](same-survivors-undid-confirmed-withdrawals.md) |

@@ -26,3 +26,4 @@
 | The reference model closed a bankrupt account that should wait | [model-missed-a-rebound](model-missed-a-rebound.md) |
 | A test of the command line failed when `status` met an election | [status-met-an-election](status-met-an-election.md) |
 | The reference model fired a stop that still waited for its share | [model-forgot-a-debt](model-forgot-a-debt.md) |
+| A fault returned before it was in force | [harm-returned-early](harm-returned-early.md) |

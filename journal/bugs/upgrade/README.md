@@ -17,3 +17,7 @@
 | The command line called a later release's block damaged | [command-line-failed-at-later-records](command-line-failed-at-later-records.md) |
 | The pause of an upgrade grew with the number of accounts | [pause-grew-with-accounts](pause-grew-with-accounts.md) |
 | A venue that left rules 4 followed the wall clocks however far | [leaving-rules-4-followed-any-clock](leaving-rules-4-followed-any-clock.md) |
+| Every new fix changed rules 6 | [a-new-fix-would-fork-rules-6](a-new-fix-would-fork-rules-6.md) |
+| `finalize` took one step, and said that the upgrade was final | [finalize-took-one-step](finalize-took-one-step.md) |
+| `operator recall` gave up at the first order whose block was discarded | [recall-gave-up-at-a-discarded-block](recall-gave-up-at-a-discarded-block.md) |
+| `status` hid what an unfinalized venue risks, and promised a way back that was gone | [status-invited-a-wait](status-invited-a-wait.md) |
