@@ -100,3 +100,8 @@ newest rules and then gives one order for each step. It now talks to the venue t
 - The first replay of all recordings had 157 runs that differed. They came from the tests that plant mistakes in the engine. With those tests left out, none differed.
 - The first stored folder failed its test, as alice's position had gone. Her liquidation had come one block after her account was read, on a busy machine. The recorder now waits for it.
 - The first live upgrade from 0.6.0 failed with `StaleOracle`. Its visitors had begun before the first price, which a venue of rules 5 allows and one of rules 6 does not.
+
+## Not settled
+
+`tests/live_upgrade` now fails if any message has no outcome during a roll or `finalize`. The venue that 0.6.0 never finalized passed that at a load average of about 450 on 32 cores.
+The one from rules 6 failed it at about 900, with at most two keys that expired. A key lives 10 s, so the starved machine is the likely cause, but that was not shown.

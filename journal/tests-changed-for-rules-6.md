@@ -6,7 +6,7 @@ tests, the existing workloads, the audit, and the tests of the DAG, marks, quota
 
 | where | what was lost | what would restore it |
 |---|---|---|
-| The engine's `equivalence.rs` and `sentences.rs` | The traffic changed, so pinned seeds may miss their cases | **Restored.** `equivalence/cases.rs` scripts six of the seven cases, checks that each came about, and plays it beside the model. The stop that waits for its share is not scripted yet. `sentences.rs` scripts its one. The seeds still run too |
+| The engine's `equivalence.rs` and `sentences.rs` | The traffic changed, so pinned seeds may miss their cases | **Restored.** `equivalence/cases.rs` scripts all seven cases, checks that each came about, and plays it beside the model. Each fails when its old fix is undone. `sentences.rs` scripts its one. The seeds still run too |
 | The two `known_issue_a_rare_seed` tests | New messages moved their seeds, which no longer fail, and a search of 10 minutes on 12 busy cores found no others | A search of about 30,000 seeds |
 
 Two tests that had stopped covering rivals in one epoch are back: `known_issue_a_fills_cursor_is_taken_by_a_rival_that_has_given_the_same_one`, and

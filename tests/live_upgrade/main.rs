@@ -54,10 +54,11 @@ fn use_the_command_line(venue: &Venue) {
 /// Release 0.5.0 may refuse any message while the machine stalls, so only a venue that has left it is held to this.
 fn with_no_failed_message(venue: &mut Venue, traders: &Traders, work: impl FnOnce(&mut Venue)) {
     traders.await_trades();
-    let before = traders.failures();
+    let before = traders.failures().len();
     work(venue);
     traders.await_trades();
-    assert!(venue.old == BeforeLast || traders.failures() == before, "{:#?}", traders.failures());
+    let failed = traders.failures().split_off(before);
+    assert!(venue.old == BeforeLast || failed.is_empty(), "{failed:#?}");
 }
 
 /// The replicas go first, so the other nodes meet the later release on the way forward, and the earlier one on the way back.

@@ -124,6 +124,28 @@ fn a_bankrupt_account_that_waits_for_a_rebound() {
 }
 
 #[test]
+fn a_stop_that_waits_for_its_share_as_the_capacity_is_raised() {
+    let mut venue = Venue::recorded();
+    let [maker, trader] = [(); 2].map(|()| venue.open(100_000 * DOLLAR));
+    venue.seal();
+    (0..60).for_each(|_| _ = venue.send(maker.0, Action::Place(post_only(maker.1, Sell, 1, 10_100))));
+    // Each has 30 fills, which take about a second of the small capacity.
+    let stop = Stop::new(order(trader.1, Buy, 30, 10_100), Trigger::stop(Price(10_010)));
+    (0..2).for_each(|_| _ = venue.run(trader.0, stop.clone().into()));
+    venue.operate(Operation::SetCapacity { per_second: 200 });
+    let lots_after = |venue: &mut Venue, wait_ms, capacity: Option<u32>, cents| {
+        venue.wait(wait_ms);
+        capacity.into_iter().for_each(|per_second| venue.operate(Operation::SetCapacity { per_second }));
+        venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(cents))]));
+        venue.lots(trader, A)
+    };
+    (0..20).for_each(|_| _ = lots_after(&mut venue, 100, None, 10_000));
+    let lots = [None, Some(1_000_000), None].map(|capacity| lots_after(&mut venue, 100, capacity, 10_012));
+    assert_eq!(lots, [30, 30, 60]);
+    assert_the_model_agrees(venue);
+}
+
+#[test]
 fn a_closing_order_with_no_share_left_gets_open_interest_only_if_that_bars_it() {
     let (mut venue, loser) =
         unsettled_in(Venue::recorded(), |venue, _| venue.operate(Operation::SetCapacity { per_second: 100 }));
