@@ -17,7 +17,7 @@ use tidewater_types::{Action, GatewayId, Height, MarketId, NodeId, Price, Sender
 use self::sources::Says::{self, Body, Dated, Nothing, Redirect, Status, WithoutEnd};
 use self::sources::Sources;
 use crate::cli::run;
-use crate::support::Venue;
+use crate::support::{OUTLAST_STALLS, Venue};
 use crate::{assert_says, eventually};
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/deploy");
@@ -85,7 +85,12 @@ impl Oracle {
         let [file, log] = ["toml", "log"].map(|end| folder.join(format!("{key}.{end}")));
         fs::write(&file, text).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-        command.arg("oracle").arg(file).args(["--as", key]).env("TIDEWATER_DIR", folder);
+        command
+            .arg("oracle")
+            .arg(file)
+            .args(["--as", key])
+            .env("TIDEWATER_DIR", folder)
+            .envs([OUTLAST_STALLS]);
         Self { process: command.stderr(File::create(&log).unwrap()).spawn().unwrap(), log }
     }
 
