@@ -36,7 +36,7 @@ class RulesSix(RulesFour):
 
 
 async def recall_and_plan(venue: RulesSix) -> None:
-    """Finalizes `rules-4-unnoted`, which recalls its payment and its stop. Then plans a forced start, which does not begin."""
+    """Finalizes `rules-4-unnoted`, which recalls its payment and its stop, and then only plans a forced start."""
     archive = Path(__file__).with_name("rules-4-unnoted.tar.xz")
     subprocess.run(["tar", "-xmf", archive, "-C", venue.folder], check=True)
     await venue.start()
