@@ -131,7 +131,7 @@ fn a_stop_that_waits_for_its_share_as_the_capacity_is_raised() {
     (0..60).for_each(|_| _ = venue.send(maker.0, Action::Place(post_only(maker.1, Sell, 1, 10_100))));
     // Each has 30 fills, which take about a second of the small capacity.
     let stop = Stop::new(order(trader.1, Buy, 30, 10_100), Trigger::stop(Price(10_010)));
-    (0..2).for_each(|_| _ = venue.run(trader.0, stop.clone().into()));
+    (0..2).for_each(|_| _ = venue.run(trader.0, stop.into()));
     venue.operate(Operation::SetCapacity { per_second: 200 });
     let lots_after = |venue: &mut Venue, wait_ms, capacity: Option<u32>, cents| {
         venue.wait(wait_ms);
