@@ -48,7 +48,8 @@ tests were left out. Nine failed.
 | `senders_turn_from_a_deaf_gateway…` | It demands that no key is missed, and a stall of over 1 s rightly makes gateways refuse | **Not mended.** The checker demands a reopening after such a gap, so its nodes cannot overlook one, and any excuse would loosen a fault test |
 
 My own two new tests each failed 2 of 20 runs at a load of 450 to 900. Both had a margin of a few seconds, which is no margin. One now measures whether it built the state that it
-is about, and the other no longer delays the handshake.
+is about, and the other no longer delays the handshake. Each then passed 6 runs, and the test of clones 4. Eight other runs, at a load of 900, waited 120 s in vain for their venues to be ready.
+The mends of Hyperliquid's budgets, Python's subscriptions and the screen's last gateway were not run to their end.
 
 ## The screen's three failures
 
