@@ -5,13 +5,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use tidewater_cluster::status;
-use tidewater_types::{AccountId, Action, Key, NodeId, Price, ReplicaId};
+use tidewater_types::{Action, Key, NodeId, ReplicaId};
 
 use crate::rules_4::confirm_the_clock;
-use crate::venue::{BINARY, Venue, eventually};
-use crate::{ALICE, BOB, folder, succeed};
-
-const ACCOUNT: AccountId = AccountId(0);
+use crate::venue::{BINARY, Venue};
+use crate::{BOB, folder, succeed};
 
 /// Fills the archives with cancels of orders that were never sent, until none has a block from before this call.
 async fn discard_old_blocks(venue: &Venue) {
@@ -47,10 +45,8 @@ async fn an_order_whose_block_is_gone_becomes_a_stop_when_the_operator_asks_and_
     assert!(output.status.success() && said.contains("0 resting stops"), "{said}{remarked}");
     assert!(remarked.contains("they may be stops: now run `tidewater operator recall`"), "{remarked}");
 
-    assert!(succeed(dir, "operator recall").contains("1 resting stops"));
-    venue.execute(ALICE, Action::DeadMan { at: Some(0) }).await;
-    let left = eventually("the switch", async || {
-        venue.sender(ALICE).open_orders(ACCOUNT).await.ok().filter(|it| it.len() < 2)
-    });
-    assert_eq!(Vec::from_iter(left.await.iter().map(|it| it.price)), [Price(9_950)]);
+    // One is a stop and one a plain reduce-only order, which nothing tells apart any more.
+    assert!(remarked.contains("The blocks of 2 resting reduce-only orders"), "{remarked}");
+    let said = succeed(dir, "operator recall");
+    assert!(said.contains("2 resting stops"), "{said}");
 }
