@@ -18,13 +18,21 @@ must remember which names have run.
 
 The last was chosen, since a fault may cost time but never a right answer, and a model takes seconds over each step anyway.
 
-The fence is a cancel by label, which the engine already had: it stops the sender's orders with that label and smaller keys. An attempt
+The fence was at first a cancel by label, which the engine already had: it stops the sender's orders with that label and smaller keys. An attempt
 takes two adjacent keys, the first for the fence and the second for the order. That works as a ballot does in Paxos: the fence is the
 promise, and the read that follows finds what an earlier ballot did. The keys must be adjacent. Otherwise two attempts' keys could interleave, and
 neither fence would stop the other's order.
 
-The fence also cancels the order if it rests, so the history is read before it too. One race is left, and it errs on the safe side: an order that
-comes to rest between a second server's first read and its fence is cancelled, and that server says so.
+That fence also cancelled the order if it rested. The guess was that this erred on the safe side, since the second server would say so. It did not:
+[a dead server's fence cancelled a stop-loss](bugs/clients/mcp-fence-cancelled-a-stop.md). And an id was
+[forgotten when the grant moved](bugs/clients/mcp-id-ran-again-after-the-grant-moved.md). These ways out were weighed, and only the last was built:
+
+| option | against |
+|---|---|
+| A cancel by label spares greater keys | Two clients of one key whose clocks differ would miss each other's orders. A live second server would still cancel |
+| Claim the id with an order that is sure to be rejected, and let the first claim in the history win | The owner sees a rejected order for each real one, and it costs a take |
+| List every labelled order by sender as well as by account | Every program that uses labels pays for a second row |
+| **An action that only fences, and names the account. The index lists those by sender** | A new action and a new kind of query, under rules 7 |
 
 With the fence taken out, two tests fail: a late order runs, and racing servers place two. With the second read taken out, racing servers place two.
 

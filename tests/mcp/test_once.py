@@ -58,6 +58,48 @@ async def test_servers_that_race_run_each_id_once(agent: Delegate) -> None:
     assert agent.position() == 60 * LOT
 
 
+async def test_a_server_that_loses_a_race_leaves_the_order_on_the_book(agent: Delegate) -> None:
+    agent.grant()
+    async with agent.serve("--trade --gateway 2") as one, agent.serve("--trade --gateway 5") as other:
+
+        async def race(number: int) -> None:
+            call = order(str(number), type="post_only", price="49000")
+            first = asyncio.create_task(one.insist("place", **call))
+            await asyncio.sleep(number / 1000)
+            await asyncio.gather(first, other.insist("place", **call))
+
+        for number in range(30):
+            await race(number)
+        pages = [await one("orders", **it) for it in ({}, {"skip": 20}, {"limit": 200})]
+        assert [len(it["orders"]) for it in pages] == [20, 10, 30]
+        assert pages[0]["orders"] + pages[1]["orders"] == pages[2]["orders"]
+
+
+async def test_a_repeat_that_waits_is_stopped_by_a_later_cancel(agent: Delegate) -> None:
+    agent.grant()
+    async with agent.serve() as tools:
+        for tool, arguments in (("cancel", {"order_id": "cancel"}), ("cancel_all", {})):
+            places = [tools.result("place", **order(tool)) for _ in range(2)]
+            first, second, _ = await asyncio.gather(*places, tools(tool, **arguments))
+            assert second.get("error") == "cancelled_first" or (second["repeated"] and not first["repeated"])
+
+
+async def test_an_id_stays_used_when_the_grant_moves_or_widens(agent: Delegate) -> None:
+    agent.grant()
+    async with agent.serve() as tools:
+        await tools("place", **order("a"))
+        effect(f"revoke {agent.sender} --account {agent.account}")
+        agent.account = effect("add-account")["account"]
+        effect(f"transfer 100000 {agent.account}")
+        assert effect("operator list-market OTHER-PERP 100 --tick 1 --lot 1")["type"] == "listed"
+        agent.grant("--max-loss 10000 --markets OTHER-PERP")
+        await tools.refusal("place", "not_authorised", **order("b"))
+        agent.grant()
+        assert (await tools("place", **order("a"))).items() >= {"repeated": True, "status": "filled"}.items()
+        assert (await tools.refusal("place", "not_authorised", **order("b")))["details"]["repeated"]
+    assert agent.position() == 0
+
+
 async def test_a_server_that_is_killed_at_any_moment_runs_the_id_once(agent: Delegate) -> None:
     agent.grant()
     for number in range(8):

@@ -117,6 +117,8 @@ MISTAKES = [
     ({"size": 0.001}, "size: invalid type"),
     ({"size": "0.0015"}, "lot, 0.001"),
     ({"size": "-1"}, "out of range"),
+    ({"size": "0"}, "size"),
+    ({"type": "post_only", "price": "49000", "trigger": {"kind": "stop", "price": "51000"}}, "stop"),
     ({"market": "NOPE"}, 'no market "NOPE"'),
     ({"side": "long"}, "side: unknown variant"),
     ({"type": "limit"}, "takes a price"),

@@ -44,6 +44,7 @@ export function trafficClass(action: Action): Class | undefined {
     case "cancel":
     case "cancel_many":
     case "cancel_label":
+    case "fence_label":
       return "cancel";
     case "quote":
       return [action.ladder.bids, action.ladder.asks].some((side) => side.some((it) => !isZero(it.size)))

@@ -20,7 +20,7 @@ export type AccountSummary = {
     id: number;
 };
 /** Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does. */
-export type Action = ActionPlace | ActionCancel | ActionReplace | ActionAmend | ActionCancelMany | ActionCancelLabel | ActionQuote | ActionProtect | ActionCancelAll | ActionDeadMan | ActionGrant | ActionLiftBreach | ActionClosePositions | ActionGrantSupervisor | ActionRevoke | ActionMintAgent | ActionWithdraw | ActionAddAccount | ActionPreventSelfTrades | ActionSetSigner | ActionTransfer | ActionSetLeverage | ActionMoveMargin | ActionRetireKey | ActionPrices | ActionOnboard | ActionOpenAccount | ActionDeposit | ActionFundInsurance | ActionListMarket | ActionHalt | ActionResume | ActionReduceOnly | ActionSetTiers | ActionSetFees | ActionSetWeight | ActionSetCapacity | ActionSetBudgets | ActionStopTrading | ActionStartTrading | ActionSetClock | ActionReopen | ActionSetTerms | ActionDelist | ActionAdminReplaceKey | ActionAdminFreeze | ActionAdminEnrol | ActionAdminCredit | ActionAdminReverse | ActionAdminPayFees | ActionAdminRestrict | ActionAdminDisconnect | ActionAdminOpenAccount | ActionAdminFundInsurance | ActionAdminAddOracle | ActionAdminRemoveOracle | ActionAdminSetOperatorKey | ActionAdminRemoveOperatorKey | ActionAdminDropProposal | ActionAdminRecallPayment | ActionAdminRecallStop;
+export type Action = ActionPlace | ActionCancel | ActionReplace | ActionAmend | ActionCancelMany | ActionCancelLabel | ActionFenceLabel | ActionQuote | ActionProtect | ActionCancelAll | ActionDeadMan | ActionGrant | ActionLiftBreach | ActionClosePositions | ActionGrantSupervisor | ActionRevoke | ActionMintAgent | ActionWithdraw | ActionAddAccount | ActionPreventSelfTrades | ActionSetSigner | ActionTransfer | ActionSetLeverage | ActionMoveMargin | ActionRetireKey | ActionPrices | ActionOnboard | ActionOpenAccount | ActionDeposit | ActionFundInsurance | ActionListMarket | ActionHalt | ActionResume | ActionReduceOnly | ActionSetTiers | ActionSetFees | ActionSetWeight | ActionSetCapacity | ActionSetBudgets | ActionStopTrading | ActionStartTrading | ActionSetClock | ActionReopen | ActionSetTerms | ActionDelist | ActionAdminReplaceKey | ActionAdminFreeze | ActionAdminEnrol | ActionAdminCredit | ActionAdminReverse | ActionAdminPayFees | ActionAdminRestrict | ActionAdminDisconnect | ActionAdminOpenAccount | ActionAdminFundInsurance | ActionAdminAddOracle | ActionAdminRemoveOracle | ActionAdminSetOperatorKey | ActionAdminRemoveOperatorKey | ActionAdminDropProposal | ActionAdminRecallPayment | ActionAdminRecallStop;
 /** Opens another account, with no money, for a holder that owns one. */
 export type ActionAddAccount = {
     type: "add_account";
@@ -211,6 +211,12 @@ export type ActionDeposit = {
     account: number;
     amount: Decimal;
     type: "deposit";
+};
+/** Stops the sender's orders with this label that have smaller keys and have not run. It cancels none that has. */
+export type ActionFenceLabel = {
+    account: number;
+    label: Label;
+    type: "fence_label";
 };
 export type ActionFundInsurance = {
     amount: Decimal;

@@ -8,7 +8,7 @@ use tidewater_types::{Height, query};
 use tokio::try_join;
 
 use crate::agent::{Agent, take};
-use crate::market::{MOST_ROWS, rows};
+use crate::market::rows;
 use crate::once;
 use crate::order::{OrderId, show};
 use crate::server::Tool;
@@ -43,6 +43,11 @@ pub struct Orders {
     order_id: Option<OrderId>,
     /// A symbol, to list only that market's.
     market: Option<String>,
+    /// 20 by default, and at most 200.
+    limit: Option<u16>,
+    /// How many of the `total` to pass over, to read the rest of a long list.
+    #[serde(default)]
+    skip: u32,
 }
 
 impl Tool for Orders {
@@ -65,7 +70,7 @@ impl Tool for Orders {
         let stops = stops.into_iter().filter(|it| is_wanted(it.name.sender, it.order.market));
         let all: Vec<_> = open.map(Into::into).chain(stops.map(Into::into)).collect();
         let mut orders = Vec::new();
-        for &order in all.iter().take(MOST_ROWS.into()) {
+        for &order in all.iter().skip(self.skip as usize).take(rows(self.limit).into()) {
             orders.push(show(agent, order).await?);
         }
         Ok(json!({ "orders": orders, "total": all.len() }))
@@ -73,7 +78,7 @@ impl Tool for Orders {
 }
 
 /// Lists the account's fills, newest first. `yours` is false for those of other traders on the account, and where the
-/// venue closed a position. `profit` is realised, before the fee.
+/// venue closed a position. `profit` is realised, before the fee. If `incomplete` is true, some may be missing.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fills {
@@ -101,6 +106,8 @@ impl Tool for Fills {
             })
         };
         let older = page.rows.last().filter(|_| page.more).map(|it| it.cursor);
-        Ok(json!({ "fills": Vec::from_iter(page.rows.iter().map(fill)), "older": older }))
+        Ok(
+            json!({ "fills": Vec::from_iter(page.rows.iter().map(fill)), "older": older, "incomplete": page.incomplete }),
+        )
     }
 }

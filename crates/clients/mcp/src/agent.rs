@@ -56,7 +56,7 @@ impl Agent {
         Ok((grant, found?))
     }
 
-    /// There must be only one. An order id names an order among all of a key's, but can be looked up only by account.
+    /// There must be only one, since no tool names an account.
     async fn grant(&self) -> Result<FullGrant, Trouble> {
         let grants = match self.sender.own_grants().await {
             Err(Error::Query(QueryError::NotFound)) => return Err(Trouble::not_finalized()),

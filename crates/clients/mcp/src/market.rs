@@ -11,7 +11,7 @@ use crate::server::Tool;
 use crate::trouble::Trouble;
 
 /// A model pays for every row that it reads.
-pub const MOST_ROWS: u16 = 200;
+const MOST_ROWS: u16 = 200;
 
 /// How many rows to give, from a tool's `limit`.
 pub fn rows(limit: Option<u16>) -> u16 {

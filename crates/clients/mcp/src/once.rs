@@ -3,15 +3,14 @@
 //! The id is the order's label, so the venue's history says whether it has run. But an earlier attempt may still be on
 //! its way, from a server that has died. So an attempt takes two adjacent keys, and goes in three steps:
 //!
-//! 1. Under the first key it cancels the label. That is the *fence*: no order with a smaller key can run any more.
+//! 1. Under the first key it sends a [`Fence`]: no order with that label and a smaller key can run any more.
 //! 2. It reads the history, which now holds every such order that did run.
 //! 3. If there is none, it sends the order under the second key.
 //!
 //! Of any two attempts, one has both of the smaller keys. Its order either runs before the other's fence, and is then read,
 //! or is stopped by it. So at most one runs, whatever the clocks say.
 //!
-//! The fence would also cancel the order if it rests. Hence the history is read before step 1 too, and a repeated call
-//! ends there. journal/mcp.md compares this with a file of keys.
+//! The history is read before step 1 too, so that a repeated call sends nothing. journal/mcp.md compares this with a file of keys.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -20,7 +19,7 @@ use std::time::Duration;
 
 use tidewater_client::Client;
 use tidewater_types::detail::Detail;
-use tidewater_types::label::Label;
+use tidewater_types::label::{Fence, Label};
 use tidewater_types::query::past::{FullOrder, OrderStatus, PastAnswer, PastQuery, Span, Which};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{AccountId, Action, Effect, Key, Rejection};
@@ -65,9 +64,9 @@ pub struct Attempt {
 impl Attempt {
     /// Call it first. Keys expire, so the order cannot run long after it was asked for, and a later cancel stops it.
     pub async fn begin(agent: &Agent, id: OrderId) -> Self {
-        let _turn = agent.turns.take(id.label()).await;
         let (fence, order) = adjacent_keys(agent.sender.client());
-        Self { id, fence, order, _turn }
+        // Only now may it wait, or it would be dated after a cancel that came meanwhile.
+        Self { id, fence, order, _turn: agent.turns.take(id.label()).await }
     }
 
     pub fn id(&self) -> OrderId {
@@ -76,9 +75,11 @@ impl Attempt {
 
     /// Call only once [`look_up`] has found nothing. `order` must have the id as its label.
     pub async fn run(self, agent: &Agent, account: AccountId, order: Action) -> Result<Ran, Trouble> {
-        let (sender, fence) = (&agent.sender, Action::CancelLabelled(self.id.label().into()));
-        if let Effect::Rejected(rejection) = sender.submit_under(self.fence, fence).await.await?.effect {
-            return Err(rejection.into());
+        let (sender, fence) = (&agent.sender, Fence { account, label: self.id.label() });
+        match sender.submit_under(self.fence, fence.into()).await.await?.effect {
+            Effect::Rejected(Rejection::NotAuthorised) => return Err(Trouble::no_grant()),
+            Effect::Rejected(rejection) => return Err(rejection.into()),
+            _ => {}
         }
         if let Some(earlier) = look_up(agent, account, self.id).await? {
             return Ok(Ran::Before(earlier));
@@ -104,17 +105,25 @@ fn adjacent_keys(client: &Client) -> (Key, Key) {
     }
 }
 
-/// The order that ran under this id. One that a cancel or a fence stopped on its way does not count.
+/// The order that ran under this id, on any account. One that a cancel or a fence stopped on its way does not count.
+/// `account` is the one that the key may read now.
 pub async fn look_up(agent: &Agent, account: AccountId, id: OrderId) -> Result<Option<FullOrder>, Trouble> {
-    let (which, mut span) =
-        (Which::Labelled { sender: agent.sender.id(), label: id.label() }, Span::default());
+    let (which, mut span) = (Which::Fenced { sender: agent.sender.id(), label: id.label() }, Span::default());
+    let (mut unauthorised, mut is_incomplete) = (None, false);
     loop {
         let answer = agent.sender.query(Query::Past(PastQuery::FullOrders { account, which, span })).await?;
         let page = take!(answer, Answer::Past(PastAnswer::FullOrders(page)) => page);
-        let stopped = OrderStatus::Rejected(Rejection::CancelledFirst);
-        let found = page.rows.iter().map(|row| row.item).find(|it| it.order.status != stopped);
-        if found.is_some() || !page.more {
-            return Ok(found);
+        for order in page.rows.iter().map(|row| row.item) {
+            match order.order.status {
+                OrderStatus::Rejected(Rejection::CancelledFirst) => {}
+                // Authority is checked before fences are, so this may be an attempt that another has stopped.
+                OrderStatus::Rejected(Rejection::NotAuthorised) => _ = unauthorised.get_or_insert(order),
+                _ => return Ok(Some(order)),
+            }
+        }
+        is_incomplete |= page.incomplete;
+        if !page.more {
+            return if is_incomplete { Err(Trouble::incomplete_history()) } else { Ok(unauthorised) };
         }
         span.after = page.rows.last().map(|row| row.cursor).or(span.after);
     }

@@ -9,7 +9,7 @@ use tidewater_types::grants::FullGrant;
 use tidewater_types::orders::Placement;
 use tidewater_types::query::past::{FullOrder, OrderStatus};
 use tidewater_types::stops::Trigger;
-use tidewater_types::{Action, Effect, Order, Price, Side, Size, TimeInForce};
+use tidewater_types::{AccountId, Action, Effect, Order, Price, Side, Size, TimeInForce};
 use tokio::try_join;
 
 use crate::Mode;
@@ -116,7 +116,7 @@ impl Tool for Place {
         let action = self.into_action(grant.account.0);
         let action = agent.translate(|catalog| action.resolve(catalog)).await?;
         let asked = terms(&action);
-        let is_same = |earlier: &FullOrder| (earlier.order.order, earlier.trigger) == asked;
+        let is_same = |earlier: &FullOrder| (moved_to(grant.account, earlier), earlier.trigger) == asked;
         match earlier {
             Some(earlier) => repeat(agent, earlier, is_same).await,
             None => place(agent, attempt, &grant, action, is_same).await,
@@ -159,7 +159,7 @@ impl Tool for ClosePosition {
             self_trade: Default::default(),
         };
         let is_same = |earlier: &FullOrder| {
-            let order = earlier.order.order;
+            let order = moved_to(account, earlier);
             order == sized(order.side, order.size) && earlier.trigger.is_none()
         };
         if let Some(earlier) = earlier {
@@ -172,6 +172,11 @@ impl Tool for ClosePosition {
         let action = Placement { order, after: None, deadline: None }.labelled(Some(id.label()));
         place(agent, attempt, &grant, action, is_same).await
     }
+}
+
+/// A call names no account, so it is the same call after the grant has moved.
+fn moved_to(account: AccountId, earlier: &FullOrder) -> Order {
+    Order { account, ..earlier.order.order }
 }
 
 fn terms(action: &Action) -> (Order, Option<Trigger>) {

@@ -34,7 +34,8 @@ impl Trouble {
     }
 
     pub fn invalid(message: impl Display) -> Self {
-        let next = "Nothing was sent. Correct the arguments and call again. `markets` has the symbols, ticks and lots.";
+        let next =
+            "Nothing ran. Correct the arguments and call again. `markets` has the symbols, ticks and lots.";
         Self::new("invalid", message, next)
     }
 
@@ -70,6 +71,14 @@ impl Trouble {
     pub fn unknown_order() -> Self {
         let next = "Check the id. If a call to place it got no answer, repeat that call.";
         Self::new("unknown_order", "no order has run under that order_id so far", next)
+    }
+
+    pub fn incomplete_history() -> Self {
+        let message =
+            "the venue cannot read all of its history, so it cannot say whether that order_id has run";
+        let next = "Nothing was placed now. If you mean a new order, use an order_id that you have never used. Otherwise \
+            wait a minute and repeat the same call. If this lasts, tell your user: a newly minted key needs no old history.";
+        Self::new("unavailable", message, next)
     }
 
     pub fn no_position() -> Self {
@@ -114,6 +123,7 @@ impl From<Failure> for Trouble {
                 let next = "It may have run, so do not use a new order_id. Repeat the same call until it gets an answer.";
                 Self::new("in_doubt", failure, next)
             }
+            Failure::Refused(Refusal::Invalid(reason)) => Self::invalid(reason),
             Failure::Refused(_) | Failure::KeyReused => Self::new("failed", failure, TELL),
         }
     }
@@ -129,7 +139,9 @@ impl From<Rejection> for Trouble {
             R::TotalValue | R::GrantLimit => {
                 "`account` shows your limits. Keep within them, or free some by closing or cancelling. Use a new order_id."
             }
-            R::NotAuthorised => "`account` shows which markets you may trade. Only the owner can add one.",
+            R::NotAuthorised => {
+                "`account` shows which markets you may trade. Only the owner can add one. Use a new order_id."
+            }
             R::Margin | R::OpenInterest => {
                 "Try a smaller size, or close a position first. Use a new order_id."
             }

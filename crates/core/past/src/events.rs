@@ -5,12 +5,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
-use tidewater_types::label::Label;
+use tidewater_types::label::{Fence, Label};
 use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::market::FundingRate;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::stops::{Fired, Trigger};
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, Size, UnixMillis};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size, UnixMillis};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -31,6 +31,11 @@ pub enum Event {
     Swept(Sweep),
     /// So does this.
     Rate(FundingRate),
+    /// And these three.
+    Registered(SenderId),
+    Fenced(SenderId, Fence),
+    /// A labelled order on an account that its sender could not trade, and so is not of that account's history.
+    Unauthorised(Placed),
 }
 
 /// An order as it ran.
@@ -132,6 +137,9 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 if entry.sender.operates() {
                     emit(Party::HIDDEN.account, Event::Operated);
                 }
+                if let Some(event) = of_sender(&entry, account, effect) {
+                    emit(Party::HIDDEN.account, event);
+                }
                 // An owner's cancel of its agent's order has a record that names the order in full.
                 let is_told = cancelled.take().is_some_and(|order| entry.action == Action::Cancel { order });
                 let event = of_message(&entry, effect, labelled.take()).filter(|_| !is_told);
@@ -169,6 +177,21 @@ fn side_of(fill: Fill, party: Party, is_maker: bool, line: Option<Record>) -> Pa
     let Fill { market, price, size, taker_side, .. } = fill;
     let side = if is_maker { taker_side.opposite() } else { taker_side };
     PastFill { market, side, price, size, is_maker, kind, order: party.order, fee: party.fee, realised }
+}
+
+#[inline]
+fn of_sender(entry: &Entry, account: Option<AccountId>, effect: Effect) -> Option<Event> {
+    match (effect, &entry.action) {
+        (Effect::Registered { sender }, _) => Some(Event::Registered(sender)),
+        (Effect::Done, Action::FenceLabel(it)) => Some(Event::Fenced(entry.sender, it.0)),
+        (Effect::Rejected(_), action) if account.is_none() => {
+            match of_message(entry, effect, Some(action.label()?))? {
+                Event::Placed(placed) => Some(Event::Unauthorised(placed)),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
 }
 
 fn of_message(

@@ -18,7 +18,7 @@ use crate::clock::Clock;
 use crate::lists::{List, Lists, spot};
 use crate::older::{Older, extend};
 use crate::order_events::Concerned;
-use crate::{Batch, Event, Store, Stored, events, orders, sweeps};
+use crate::{Batch, Event, Store, Stored, events, fenced, orders, sweeps};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
 pub(crate) const FLUSH_BYTES: usize = 24 << 20;
@@ -371,6 +371,9 @@ impl Index {
                     lists.push(List::Operator, (number, 0), &start)
                 }
                 Event::Operated => {}
+                Event::Registered(sender) => lists.push(List::Registered(sender), (number, 0), &number),
+                Event::Fenced(sender, fence) => fenced::note_fence(lists, (cursor, time), sender, fence),
+                Event::Unauthorised(placed) => fenced::note_unauthorised(lists, (cursor, time), placed),
                 Event::Rate(item) => {
                     lists.push(List::FundingRates(item.market), spot, &Row { cursor, time, item })
                 }

@@ -14,6 +14,7 @@ mod changes;
 mod clock;
 mod endings;
 mod events;
+mod fenced;
 mod fill_labels;
 mod index;
 mod lists;

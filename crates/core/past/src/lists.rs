@@ -49,6 +49,10 @@ pub enum List {
     SlotChanges(AccountId, u32),
     /// The blocks with orders of one account, sender and label, by a hash of those.
     Labelled(u64),
+    /// What a sender did with one label that is in no account's lists, by a hash of the two. See [`crate::fenced`].
+    Fenced(u64),
+    /// One value: the block in which the sender was registered. Releases up to 0.6.0 did not file it.
+    Registered(SenderId),
     /// The blocks in which the operator's messages ran.
     Operator,
     /// The large sweeps that name the account.
@@ -135,6 +139,8 @@ impl List {
             Self::Stretches(account, doing) => (31, of(account) | doing as u64),
             Self::FundingRates(market) => (40, market.0.into()),
             Self::RatesFrom => (41, 0),
+            Self::Fenced(hash) => (42, hash),
+            Self::Registered(sender) => (43, sender.0.into()),
             Self::GroupChanges(group, period) => (254, u64::from(!period) << 32 | u64::from(group.0) << 1),
             Self::GroupEndings(group, period) => {
                 (254, u64::from(!period) << 32 | u64::from(group.0) << 1 | 1)

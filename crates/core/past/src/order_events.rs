@@ -36,7 +36,7 @@ impl OrderEvent {
     }
 
     #[inline]
-    fn of(event: Event) -> Option<Self> {
+    pub fn of(event: Event) -> Option<Self> {
         match event {
             Event::Placed(placed) if let Some(at) = placed.expires => {
                 Some(Self::Expiring(placed, placed.trigger, at))

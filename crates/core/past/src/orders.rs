@@ -33,7 +33,7 @@ pub fn label_list(account: AccountId, sender: SenderId, label: Label) -> List {
 fn is_among(which: Which, placed: &Placed) -> bool {
     match which {
         Which::All => true,
-        Which::Labelled { sender, label } => {
+        Which::Labelled { sender, label } | Which::Fenced { sender, label } => {
             placed.order.name.sender == sender && placed.label == Some(label)
         }
         Which::Named(name) => placed.order.name == name,
@@ -60,7 +60,9 @@ impl Index {
             return Err(QueryError::Unavailable.into());
         }
         let list = match which {
-            Which::Labelled { sender, label } => Listed::In(label_list(account, sender, label)),
+            Which::Labelled { sender, label } | Which::Fenced { sender, label } => {
+                Listed::In(label_list(account, sender, label))
+            }
             Which::All | Which::Named(_) => Listed::As(Doing::Placing),
         };
         let wanted = |event: OrderEvent| event.placed().filter(|placed| is_among(which, placed));

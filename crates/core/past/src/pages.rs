@@ -7,8 +7,8 @@ use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{Fill, Party};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::query::past::{
-    FROM_NUMBER_IS_GONE, Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span, TaggedCursor,
-    Which,
+    FROM_NUMBER_IS_GONE, FullOrder, Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span,
+    TaggedCursor, Which,
 };
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{AccountId, Height, Key};
@@ -60,11 +60,11 @@ impl Index {
                 Ok(PastAnswer::LabelledOrders(page.map(|it| (it.order, it.label))))
             }
             PastQuery::OrderStates { account, which, span } => index
-                .order_states(blocks, account, which, &index.reach_of(blocks, account, span)?)
+                .full_orders(blocks, account, which, span)
                 .map(|page| PastAnswer::OrderStates(page.map(|it| it.state))),
-            PastQuery::FullOrders { account, which, span } => index
-                .order_states(blocks, account, which, &index.reach_of(blocks, account, span)?)
-                .map(PastAnswer::FullOrders),
+            PastQuery::FullOrders { account, which, span } => {
+                index.full_orders(blocks, account, which, span).map(PastAnswer::FullOrders)
+            }
             PastQuery::OrderChanges { account, span } => index
                 .order_changes(blocks, account, &index.reach_of(blocks, account, span)?)
                 .map(PastAnswer::OrderNames),
@@ -102,13 +102,26 @@ impl Index {
         })
     }
 
+    fn full_orders(
+        &self,
+        blocks: &dyn Blocks,
+        account: AccountId,
+        which: Which,
+        span: Span,
+    ) -> Result<Page<FullOrder>, Failure> {
+        match which {
+            Which::Fenced { sender, label } => self.fenced_orders(blocks, account, (sender, label), span),
+            _ => self.order_states(blocks, account, which, &self.reach_of(blocks, account, span)?),
+        }
+    }
+
     /// As [`Self::answer`] to `FullOrders`, reading no block but this one, or none.
     pub fn orders_in(
         &mut self,
         blocks: &dyn Blocks,
         height: Option<Height>,
         (account, which, span): (AccountId, Which, Span),
-    ) -> Result<Page<tidewater_types::query::past::FullOrder>, QueryError> {
+    ) -> Result<Page<FullOrder>, QueryError> {
         let numbers = height.map_or(0..0, |height| height.number()..height.number() + 1);
         self.serve(blocks, |index| {
             let reach = index.reach_of(blocks, account, span)?.within((numbers.start, 0)..(numbers.end, 0));

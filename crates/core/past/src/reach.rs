@@ -6,7 +6,7 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use tidewater_types::query::QueryError;
 use tidewater_types::query::past::{Cursor, MOST_ROWS, PastFill, Row, Span};
-use tidewater_types::{AccountId, Epoch, Height};
+use tidewater_types::{AccountId, Epoch, Height, SenderId};
 
 use crate::clock::block_from;
 use crate::lists::{EVERYWHERE, List, Spot, spot};
@@ -100,6 +100,20 @@ impl Index {
         }
         if !self.progress.holes.is_empty() {
             self.lists.each(List::Opened(account), |number| reach.born = number)?;
+        }
+        Ok(reach)
+    }
+
+    /// For what one sender did on any account, which no block that was lost before its registration can have held.
+    pub(crate) fn reach_by(
+        &self,
+        blocks: &dyn Blocks,
+        sender: SenderId,
+        span: Span,
+    ) -> Result<Reach, Failure> {
+        let mut reach = self.reach(blocks, span)?;
+        if !self.progress.holes.is_empty() {
+            reach.born = self.lists.rows(List::Registered(sender), &EVERYWHERE, false, 1)?.pop().unwrap_or(0);
         }
         Ok(reach)
     }

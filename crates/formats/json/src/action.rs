@@ -7,6 +7,7 @@ use tidewater_types::action::Operation;
 use tidewater_types::balance::Transfer;
 use tidewater_types::fees::HolderFees;
 use tidewater_types::grants::{Closure, Delegation, Dismissal, Lift};
+use tidewater_types::label::Fence;
 use tidewater_types::later::Delimited;
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
@@ -50,6 +51,11 @@ pub enum Action {
     },
     /// Cancels the sender's orders that have this label. It also stops those on their way with smaller keys.
     CancelLabel {
+        label: Label,
+    },
+    /// Stops the sender's orders with this label that have smaller keys and have not run. It cancels none that has.
+    FenceLabel {
+        account: u32,
         label: Label,
     },
     /// Sets all of the sender's quotes on one account in one market.
@@ -289,6 +295,9 @@ impl Action {
             Self::CancelMany { orders } => {
                 A::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
             }
+            &Self::FenceLabel { account, label } => {
+                Fence { account: AccountId(account), label: label.0 }.into()
+            }
             Self::CancelLabel { label } => A::CancelLabelled(Box::new(label.0)),
             &Self::SetLeverage { account, ref market, leverage, isolated } => LeverageChoice {
                 account: AccountId(account),
@@ -469,6 +478,7 @@ impl Action {
             )?,
             A::PreventSelfTrades(it) => Self::PreventSelfTrades { across_accounts: it.0 },
             A::PlaceStop(stop) => Self::describe_stop(&stop.0, catalog)?,
+            A::FenceLabel(it) => Self::FenceLabel { account: it.0.account.0, label: Label(it.0.label) },
             A::CancelLabelled(label) => Self::CancelLabel { label: Label(**label) },
             A::SetLeverage(it) => {
                 let LeverageChoice { account, market, leverage, isolated } = it.0;

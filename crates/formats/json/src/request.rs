@@ -420,7 +420,10 @@ impl Query {
             }
             Q::Past(
                 PastQuery::OrderStates { .. }
-                | PastQuery::FullOrders { which: Which::Labelled { .. } | Which::Named(_), .. }
+                | PastQuery::FullOrders {
+                    which: Which::Labelled { .. } | Which::Named(_) | Which::Fenced { .. },
+                    ..
+                }
                 | PastQuery::OrderChanges { .. }
                 | PastQuery::Marks { .. }
                 | PastQuery::FullCertificate { .. }

@@ -160,6 +160,7 @@ pub enum Action {
     ClosePositions(Box<Delimited<crate::grants::Closure>>),
     /// A `Cancel` or a `CancelMany` that also ends the earlier orders of its chains.
     CancelChains(Box<Delimited<crate::chain_cancel::ChainCancel>>),
+    FenceLabel(Box<Delimited<crate::label::Fence>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -252,6 +253,7 @@ impl Action {
             Self::Protect(_) | Self::SetSigner(_) | Self::ClientDeadMan(_) => Some(Class::Exit),
             Self::Cancel { .. } | Self::CancelMany { .. } | Self::CancelLabelled(_) => Some(Class::Cancel),
             Self::CancelChains(_) => Some(Class::Cancel),
+            Self::FenceLabel(_) => Some(Class::Cancel),
             Self::Quote(ladder) if ladder.cancels_only || ladder.quotes().next().is_none() => {
                 Some(Class::Cancel)
             }
@@ -278,6 +280,7 @@ impl Action {
         match self {
             Self::CancelChains(_) => rules.has(Fix::ChainsCancelIsPlain),
             Self::ClientDeadMan(_) => rules.has(Fix::ClientsKeepOwnSwitches),
+            Self::FenceLabel(_) => rules.has(Fix::LabelsHaveFences),
             Self::Delegate(_) | Self::LiftBreach(_) | Self::RevokeAndClose(_) | Self::ClosePositions(_) => {
                 rules.has(Fix::GrantsHaveBudgets)
             }

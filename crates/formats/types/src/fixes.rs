@@ -18,6 +18,8 @@ pub enum Fix {
     OperatorRecallsRules4,
     /// A grant may have a [budget](crate::grants), and the venue closes positions when it is asked to.
     GrantsHaveBudgets,
+    /// A sender can [fence](crate::label::Fence) a label, which cancels no order that has run.
+    LabelsHaveFences,
     /// A new grant lets its agent change leverage and the margin mode only if it says so.
     LeverageNeedsGrant,
     /// While a holder floods with takes that are being cut, nobody may pass its share because the venue seems to have room.
@@ -41,6 +43,7 @@ impl Fix {
             | Self::FiredStopGivesWayLast
             | Self::OperatorRecallsRules4 => Rules::V6,
             Self::GrantsHaveBudgets
+            | Self::LabelsHaveFences
             | Self::LeverageNeedsGrant
             | Self::FloodLeavesNoRoom
             | Self::MajorityEndsStaleness

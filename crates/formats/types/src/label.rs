@@ -6,9 +6,10 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::later::Delimited;
 use crate::orders::Placement;
 use crate::query::OpenOrder;
-use crate::{Action, Size};
+use crate::{AccountId, Action, Size};
 
 /// Enough for a UUID.
 pub const MAX_LABEL_BYTES: usize = 36;
@@ -102,6 +103,33 @@ impl BorshDeserialize for Label {
 pub struct Labelled {
     pub placement: Placement,
     pub label: Label,
+}
+
+/// Stops the sender's orders with this label that have smaller keys and have not run. Those that have run are left alone.
+///
+/// With [`Which::Fenced`](crate::query::past::Which::Fenced), it lets a client that stores nothing run a label only once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fence {
+    /// Where the sender means to use the label. It must be one that the sender may read.
+    pub account: AccountId,
+    pub label: Label,
+}
+
+impl From<Fence> for Action {
+    fn from(fence: Fence) -> Self {
+        Self::FenceLabel(Delimited(fence).into())
+    }
+}
+
+impl Action {
+    /// The label that it gives to its order or stop, unless that is inherited.
+    pub fn label(&self) -> Option<Label> {
+        match self {
+            Self::PlaceLabelled(it) => Some(it.label),
+            Self::PlaceUntil(it) => it.0.label,
+            _ => self.stop()?.label,
+        }
+    }
 }
 
 impl Placement {

@@ -132,6 +132,7 @@ impl Query {
         match self {
             Self::Past(past::PastQuery::FullCertificate { .. }) => Rules::V6,
             Self::Grants { .. } | Self::OwnGrants { .. } => Rules::V7,
+            Self::Past(query) if query.fencer().is_some() => Rules::V7,
             _ => Rules::CURRENT,
         }
     }

@@ -426,7 +426,9 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
         Query::Past(PastQuery::OrderStates { which, .. }) => {
             Answer::Past(PastAnswer::OrderStates(match which {
                 Which::All => page(Some(state(newer)), true),
-                Which::Labelled { label, .. } => page((label == used.0).then(|| state(old)), false),
+                Which::Labelled { label, .. } | Which::Fenced { label, .. } => {
+                    page((label == used.0).then(|| state(old)), false)
+                }
                 Which::Named(name) => page(Some(state(name)), false),
             }))
         }

@@ -37,6 +37,7 @@ pub(crate) enum Kind {
 impl Kind {
     pub fn of(action: &Action) -> Self {
         match action {
+            Action::FenceLabel(_) => Self::Cancel,
             Action::Cancel { .. } | Action::CancelMany { .. } | Action::CancelLabelled(_) => Self::Cancel,
             Action::CancelChains(_) => Self::Cancel,
             Action::Quote(ladder) if ladder.quotes().next().is_none() => Self::Cancel,

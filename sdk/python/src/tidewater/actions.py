@@ -119,6 +119,13 @@ class CancelLabel(Tagged):
     label: str
 
 
+class FenceLabel(Tagged):
+    """Stops the sender's orders with this label that have smaller keys and have not run, and no others."""
+
+    account: int
+    label: str
+
+
 class Slot(Plain):
     """A size of 0 leaves the slot empty."""
 
@@ -556,14 +563,14 @@ Action: TypeAlias = (
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
     | SetLeverage | MoveMargin | ReduceOnly | SetTiers | GrantSupervisor | SetFees
     | SetClock | SetSigner | PreventSelfTrades | LiftBreach | ClosePositions
-    | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
+    | Amend | CancelMany | Quote | Protect | CancelLabel | FenceLabel | AddAccount | Transfer
 )  # fmt: skip
 
 
 def traffic_class(action: Action) -> TrafficClass | None:
     """The budget that an action draws on. The oracle's and the operator's draw on none."""
     match action:
-        case Cancel() | CancelMany() | CancelLabel():
+        case Cancel() | CancelMany() | CancelLabel() | FenceLabel():
             return "cancel"
         case Quote(ladder):
             return "make" if any(slot.size for slot in ladder.bids + ladder.asks) else "cancel"

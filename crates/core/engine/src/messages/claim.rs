@@ -51,6 +51,7 @@ impl Phase {
             Action::GrantSupervisor(_) | Action::Delegate(_) | Action::LiftBreach(_) => Some(Self::Last),
             Action::AddAccount | Action::SetLeverage(_) => Some(Self::Deposits),
 
+            Action::FenceLabel(_) => None,
             Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,
             Action::CancelMany { .. }
             | Action::CancelChains(_)

@@ -181,6 +181,7 @@ impl Engine {
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
             Action::CancelChains(ref it) => (None, self.cancel_chains(name_of(entry), &it.0)),
             Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, key, **label))),
+            Action::FenceLabel(ref it) => (None, done(self.fence_label(name_of(entry), it.0))),
             Action::AddAccount => {
                 let opened = self.add_account(sender);
                 (opened.ok(), opened.map(|account| Effect::Opened { account }))

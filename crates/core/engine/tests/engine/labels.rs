@@ -35,6 +35,39 @@ fn a_cancel_by_label_stops_the_order_that_it_overtook_and_no_later_one() {
     assert!(matches!(venue.effect(ann, late), Effect::Placed { resting: Size(1), .. }));
 }
 
+fn fence(account: AccountId) -> Action {
+    label::Fence { account, label: "mine".parse().unwrap() }.into()
+}
+
+#[test]
+fn a_fence_stops_only_smaller_keys_that_have_not_run() {
+    let (mut venue, ann, account) = open();
+    let [make, take] = [post_only, order].map(|kind| labelled(kind(account, Side::Buy, 1, 9_900)));
+    let (rests, queued) = (venue.send(ann, make.clone()), venue.send(ann, take.clone()));
+    let (overtaken, fence) = (venue.entry(ann, make.clone()), venue.entry(ann, fence(account)));
+    let (later_rests, later_queued) = (venue.send(ann, make), venue.send(ann, take));
+    let (fence, overtaken) = (venue.commit(fence), venue.commit(overtaken));
+    venue.seal();
+    assert_eq!(venue.effect(ann, fence), Effect::Done);
+    for key in [queued, overtaken] {
+        assert_eq!(venue.effect(ann, key), Effect::Rejected(Rejection::CancelledFirst));
+    }
+    for key in [rests, later_rests, later_queued] {
+        assert!(matches!(venue.effect(ann, key), Effect::Placed { resting: Size(1), .. }));
+    }
+    let cancel = venue.send(ann, by_label());
+    assert_eq!(venue.effect(ann, cancel), Effect::Swept { orders: 3 });
+}
+
+#[test]
+fn a_fence_cannot_name_a_strangers_account() {
+    let (mut venue, _, account) = open();
+    let (stranger, _) = venue.open(1);
+    venue.seal();
+    let fence = venue.send(stranger, fence(account));
+    assert_eq!(venue.effect(stranger, fence), Effect::Rejected(Rejection::NotAuthorised));
+}
+
 #[test]
 fn one_cancel_reaches_all_that_may_share_a_label() {
     let (mut venue, ann, account) = open();

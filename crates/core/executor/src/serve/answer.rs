@@ -93,6 +93,9 @@ impl Reader<'_> {
                 _ => None,
             },
             Query::Market(_) => self.engine.query(asker, query),
+            Query::Past(query) if query.fencer().is_some_and(|it| it != asker) => {
+                return Err(QueryError::Forbidden);
+            }
             Query::Past(query) if may_read(query.account()) => None,
             Query::Block { .. } | Query::Fills { .. } | Query::Past(_) => return Err(QueryError::Forbidden),
             _ => Some(self.engine.query(asker, query).ok_or(QueryError::NotFound)?),

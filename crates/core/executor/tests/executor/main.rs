@@ -4,6 +4,7 @@ mod commits;
 mod doubts;
 mod epochs;
 mod failed_reads;
+mod fenced;
 mod followers;
 mod history;
 mod hung_disks;

@@ -200,9 +200,24 @@ pub enum Which {
     },
     /// An order of a mass quote is `NotFound`, since its key is no message's.
     Named(OrderRef),
+    /// As `Labelled`, for that sender alone to ask. It also covers every other account for which the sender has
+    /// [fenced](crate::label::Fence) the label, and the orders that no account's history has, since the sender lacked the authority.
+    Fenced {
+        sender: SenderId,
+        label: Label,
+    },
 }
 
 impl PastQuery {
+    /// Whose [fenced](Which::Fenced) label it asks about.
+    pub fn fencer(self) -> Option<SenderId> {
+        match self {
+            Self::OrderStates { which: Which::Fenced { sender, .. }, .. }
+            | Self::FullOrders { which: Which::Fenced { sender, .. }, .. } => Some(sender),
+            _ => None,
+        }
+    }
+
     pub fn span(self) -> Option<Span> {
         match self {
             Self::Fills { span, .. }

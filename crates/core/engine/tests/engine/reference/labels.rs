@@ -2,7 +2,7 @@
 
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::detail::Detail;
-use tidewater_types::label::Label;
+use tidewater_types::label::{Fence, Label};
 use tidewater_types::*;
 
 use super::{Reference, name};
@@ -55,6 +55,23 @@ impl Reference {
             }
         }
         Effect::Swept { orders }
+    }
+
+    pub fn fence_label(
+        &mut self,
+        by: OrderRef,
+        Fence { account, label }: Fence,
+    ) -> Result<Effect, Rejection> {
+        if !self.exchange.may_read(by.sender, account) {
+            return Err(Rejection::NotAuthorised);
+        }
+        self.label_cancels.push((by, label));
+        for (name, its) in self.labels.clone() {
+            if (name.sender, its) == (by.sender, label) && name.key < by.key && self.is_queued(name) {
+                self.cancelled_early.insert(name);
+            }
+        }
+        Ok(Effect::Done)
     }
 
     pub fn annotate(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
