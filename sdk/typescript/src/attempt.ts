@@ -11,14 +11,14 @@ export interface Message {
   readonly retryUntil: number;
   /** No reply is awaited after this. */
   readonly deadline: number;
-  /** A copy has gone to the second gateway, whose verdict nobody may hear. */
+  /** A copy has gone to the other gateway, whose verdict nobody may hear. */
   copied(): void;
   acked(): void;
 }
 
 /**
- * One copy of a message. A late one goes to the second gateway too, once the client's `Pair` advises it.
- * `onReply` gets the copy's final reply, or the second gateway's outcome if that comes first.
+ * One copy of a message. A late one goes to the other gateway too, once the client's `Pair` advises it.
+ * `onReply` gets the copy's final reply, or the other gateway's outcome if that comes first.
  */
 export class Attempt implements Caller {
   readonly sentAt = now();
@@ -60,33 +60,34 @@ export class Attempt implements Caller {
 
   review(): void {
     const [link, message, time] = [this.#link, this.#message, now()];
-    if (!this.#onReply || time >= message.retryUntil || this.#connection !== link.first) {
+    const isAtSecond = this.#connection === link.second;
+    if (!this.#onReply || time >= message.retryUntil || !(isAtSecond || this.#connection === link.first)) {
       link.unanswered.remove(this);
       return;
     }
-    link.pair.heard(this.#connection.heardAt);
-    const againAt = link.pair.review(time, this.sentAt, message.isCancel);
+    if (!isAtSecond) link.pair.heard(this.#connection.heardAt);
+    const againAt = link.pair.review(time, this.sentAt, message.isCancel, isAtSecond);
     link.review();
     if (againAt !== undefined) {
       link.unanswered.reviewAgain(this, againAt);
       return;
     }
     link.unanswered.remove(this);
-    const second = link.second;
-    if (second && link.carries(second, message.sender)) {
+    const other = isAtSecond ? link.first : link.second;
+    if (other && link.carries(other, message.sender)) {
       message.copied();
-      second.callFor(
-        { until: message.retryUntil, finish: (reply) => this.#answered(second, reply) },
+      other.callFor(
+        { until: message.retryUntil, finish: (reply) => this.#answered(other, reply) },
         message.request,
       );
     }
   }
 
-  #answered(second: Connection, reply: Final): void {
+  #answered(other: Connection, reply: Final): void {
     if (!this.#onReply) return;
     const verdict = reply?.type === "copy" ? reply.verdict : undefined;
     if (verdict?.type === "outcome") {
-      this.#connection = second;
+      this.#connection = other;
       this.finish(reply);
     } else {
       const askedMs = verdict?.type === "refused" ? (verdict.error.throttle?.retry_after_ms ?? 0) : 0;

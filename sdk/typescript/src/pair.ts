@@ -7,6 +7,9 @@
  * diverted to it until the first is well again. If it is still being beaten after a second the two swap places,
  * unless the other's pings are late too. It is then on trial as the second, and left only if it does not get well.
  *
+ * A message is watched wherever it went. One that is late at the second gateway has that gateway pinged, and
+ * follows to the first if the second stays silent or ails.
+ *
  * It follows the Rust SDK's `failover/pair.rs`, which explains each constant.
  */
 
@@ -36,6 +39,7 @@ const outdoes = (waitMs: number, otherMs: number): boolean => waitMs * 1.25 + NO
 
 class Pings {
   sentAt = 0;
+  answeredAt = 0;
   isUnanswered = false;
   wasPaused = false;
   leastMs: number | undefined;
@@ -60,6 +64,7 @@ class Pings {
   /** Returns how long it took. */
   answered(time: number, height: number, ails: boolean): number {
     this.isUnanswered = false;
+    this.answeredAt = time;
     this.height = height;
     this.ails = ails;
     if (this.wasPaused) return this.leastMs ?? FIRST_GUESS_MS;
@@ -73,6 +78,11 @@ class Pings {
   /** How late the newest ping was, or is by now. */
   lateMs(time: number): number {
     return this.isUnanswered ? time - this.sentAt - this.lateAfterMs : this.lastExcessMs;
+  }
+
+  /** Whether it says that it ails, or its last word that it does not is out of date. */
+  isUnwell(time: number): boolean {
+    return this.ails || (this.isUnanswered && this.lateMs(time) >= ALARMING_MS);
   }
 }
 
@@ -148,19 +158,19 @@ export class Pair {
     return sentAt + this.#patienceMs * 0.75;
   }
 
-  /** When to ask again about a message in flight, or `undefined` to send it to the second gateway too. */
-  review(time: number, sentAt: number, isCancel: boolean): number | undefined {
+  /** When to ask again about a message in flight, or `undefined` to send it to the other gateway too. */
+  review(time: number, sentAt: number, isCancel: boolean, isAtSecond = false): number | undefined {
     const [waitedMs, patienceMs] = [time - sentAt, this.#patienceMs];
-    if (this.isDiverted) return undefined;
+    if (this.isDiverted && !isAtSecond) return undefined;
     if (time < this.reviewAt(sentAt)) return this.reviewAt(sentAt);
+    if (this.isDiverted && this.#first.isUnanswered) return time + waitedMs / 4;
     const isLong = waitedMs >= patienceMs * 1.5;
     const isSuspect = isLong || time >= this.#heardAt + patienceMs / (isCancel ? 8 : 2);
-    const askedAfterMs = this.#askedAt - sentAt;
-    const gapMs =
-      askedAfterMs < LAST_MOVE_MS
-        ? Math.min(patienceMs * 0.75, COMPARING_MS)
-        : Math.max(patienceMs * 0.75, askedAfterMs);
-    if (isSuspect && time >= Math.max(this.#askedAt + gapMs, this.#restUntil)) {
+    if (isAtSecond && this.#second) {
+      const second = this.#second;
+      if (second.isUnwell(time)) return undefined;
+      if (!second.isUnanswered && time >= this.#pingAgainAt(sentAt, second.sentAt)) second.dueAt = time;
+    } else if (isSuspect && time >= this.#pingAgainAt(sentAt, this.#askedAt)) {
       this.#first.dueAt = this.#askedAt = time;
       if (this.#second && isLong) this.#second.dueAt = time;
     }
@@ -175,7 +185,7 @@ export class Pair {
   firstAnswered(time: number, height: number, ails: boolean): void {
     const lateMs = time - this.#lateAt;
     this.#first.answered(time, height, ails);
-    const stillAils = this.isDiverted && ails && this.#second?.ails === false;
+    const stillAils = this.isDiverted && ails && this.#second?.isUnwell(time) === false;
     const isBehind = this.#isBehind && (this.isDiverted || !this.#first.wasPaused);
     if (ails && this.#second) this.#second.dueAt = time;
     this.#heardAt = time;
@@ -201,11 +211,13 @@ export class Pair {
     const [first, second] = [this.#first, this.#second];
     if (!second) return;
     const promptMs = second.lateAfterMs;
+    // One that ails and yet shows new blocks is only slow, and so better than one that is silent.
+    const goesOn = second.answeredAt >= this.#lateAt && height > Math.max(second.height, first.height);
     const tookMs = second.answered(time, height, ails);
     const isCurrent = !ails && height + BEHIND_BLOCKS > first.height;
     const isNearer = first.leastMs !== undefined && outdoes(tookMs, first.leastMs);
     this.#nearer = isNearer && isCurrent ? this.#nearer + 1 : 0;
-    // What the first has not answered would be watched by nobody after the swap, so it follows now.
+    // What the first has not answered follows before the swap.
     this.isDiverted ||= this.#nearer >= CONVINCING_PINGS;
     this.#secondPassed = isCurrent && tookMs < promptMs ? this.#secondPassed + 1 : 0;
     if (this.#secondPassed >= CONVINCING_PINGS) this.#trialUntil = undefined;
@@ -218,8 +230,10 @@ export class Pair {
       second.dueAt = time + this.#silenceMs / PINGS_PER_SILENCE;
     }
     const isSilent = first.isUnanswered && second.sentAt >= this.#lateAt;
-    if (isCurrent && (isSilent || first.ails)) {
+    if ((isCurrent && first.ails) || (isSilent && (isCurrent || goesOn))) {
       this.#beaten(time);
+    } else if (isSilent && ails && !this.isDiverted) {
+      second.dueAt = time + Math.min(Math.max((time - this.#lateAt) / 2, COMPARING_MS / 4), LIMP_MS / 4);
     } else if (this.#isBehind && !this.isDiverted) {
       first.dueAt = time;
     } else if ((this.#wasLate && tookMs < promptMs) || first.ails) {
@@ -282,6 +296,13 @@ export class Pair {
     }
     if (this.#beatenSince !== undefined) this.#beatenSince += gapMs;
     if (this.#trialUntil !== undefined) this.#trialUntil += gapMs;
+  }
+
+  #pingAgainAt(sentAt: number, askedAt: number): number {
+    const [askedAfterMs, usualMs] = [askedAt - sentAt, this.#patienceMs * 0.75];
+    const gapMs =
+      askedAfterMs < LAST_MOVE_MS ? Math.min(usualMs, COMPARING_MS) : Math.max(usualMs, askedAfterMs);
+    return Math.max(askedAt + gapMs, this.#restUntil);
   }
 
   #beaten(time: number): void {

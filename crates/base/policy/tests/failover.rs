@@ -77,7 +77,7 @@ fn run_kind(is_cancel: bool, gateways: [Gateway; 2], every_ms: u64, slow_ms: u64
             pair.waited((ms - sent_ms) * MS);
         }
         while review_us <= now_us {
-            match unanswered.next_copy(&mut pair, now_us, |&answer_ms| answer_ms > ms) {
+            match unanswered.next_copy(&mut pair, Line::First, now_us, |&answer_ms| answer_ms > ms) {
                 Ok(_) => seen.copies_ms.push(ms),
                 Err(at_us) => review_us = at_us,
             }

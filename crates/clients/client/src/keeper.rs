@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::backoff::Backoff;
 use crate::connection::Connection;
 use crate::link::{Judgement, Link, Route, lock};
+use crate::watch::Watch;
 use crate::{Endpoint, session};
 
 /// A second gateway is kept for this long after it was last wanted: a maker's orders come and go.
@@ -132,11 +133,12 @@ impl Keeper {
             line = Line::First;
         }
         self.slots[line as usize].as_mut().expect("just found").connection = Some(connection);
-        let (pair, now_us) = (&mut lock(&self.link.judgement).pair, self.link.micros(Instant::now()));
+        let (mut judgement, now_us) = (lock(&self.link.judgement), self.link.micros(Instant::now()));
         match line {
-            Line::First => pair.closed(now_us, Line::First),
-            Line::Second => pair.second_opened(now_us),
+            Line::First => judgement.pair.closed(now_us, Line::First),
+            Line::Second => judgement.pair.second_opened(now_us),
         }
+        judgement.second = self.connection(Line::Second);
     }
 
     fn pong(&mut self, Pong { connection, asked, reading }: Pong) {
@@ -181,14 +183,16 @@ impl Keeper {
         slot.task.abort();
         if let Some(connection) = &slot.connection {
             connection.close();
-            let (Judgement { pair, unanswered, .. }, now) =
+            let (Judgement { pair, unanswered, second, .. }, now) =
                 (&mut *lock(&self.link.judgement), Instant::now());
             pair.closed(self.link.micros(now), line);
+            *second = None;
+            let heir = self.connection(line.other());
+            for watch in unanswered[line as usize].drain().filter(|watch| watch.awaits(connection, now)) {
+                heir.as_ref().inspect(|heir| watch.copy_to(heir));
+            }
             if line == Line::First {
-                let heir = self.connection(Line::Second);
-                for watch in unanswered.drain().filter(|watch| watch.awaits(connection, now)) {
-                    heir.as_ref().inspect(|heir| watch.copy_to(heir));
-                }
+                unanswered.reverse();
             }
         }
         if line == Line::First {
@@ -237,12 +241,14 @@ impl Keeper {
             && (0..self.gateways.len()).any(|other| !self.share_a_region(first.gateway, other))
     }
 
-    /// Sends the copies that are due at the second gateway, and returns when more may be.
-    fn copy_unanswered(&self, judgement: &mut Judgement, first: &Arc<Connection>, now: Instant) -> Micros {
-        let (Judgement { pair, unanswered, .. }, second) = (judgement, self.connection(Line::Second));
+    /// Sends to the other gateway what this one has left unanswered for too long, and returns when more may be due.
+    fn copy_unanswered(&self, judgement: &mut Judgement, line: Line, now: Instant) -> Micros {
+        let Judgement { pair, unanswered, .. } = judgement;
+        let [own, other] = [line, line.other()].map(|line| self.connection(line));
+        let awaits = |watch: &Watch| own.as_ref().is_some_and(|own| watch.awaits(own, now));
         loop {
-            match unanswered.next_copy(pair, self.link.micros(now), |watch| watch.awaits(first, now)) {
-                Ok(watch) => _ = second.as_ref().inspect(|second| watch.copy_to(second)),
+            match unanswered[line as usize].next_copy(pair, line, self.link.micros(now), awaits) {
+                Ok(watch) => _ = other.as_ref().inspect(|other| watch.copy_to(other)),
                 Err(due_us) => return due_us,
             }
         }
@@ -266,9 +272,13 @@ impl Keeper {
             if is_troubled || wants_spare {
                 self.second_until = Some(now + LINGER);
             }
-            let copy_us = self.copy_unanswered(&mut judgement, &first, now);
-            let (step, due_us) =
-                (judgement.pair.poll(link.micros(now)), judgement.pair.due_us().min(copy_us));
+            let copies_us = Line::BOTH.map(|line| self.copy_unanswered(&mut judgement, line, now));
+            let step = judgement.pair.poll(link.micros(now));
+            let due_us = copies_us.into_iter().fold(judgement.pair.due_us(), Micros::min);
+            if step == Some(Step::Swap) {
+                judgement.unanswered.reverse();
+                judgement.second = Some(first);
+            }
             drop(judgement);
             match step {
                 None => {

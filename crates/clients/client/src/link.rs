@@ -56,7 +56,10 @@ pub struct Keys {
 
 pub struct Judgement {
     pub pair: Pair,
-    pub unanswered: Unanswered<Watch>,
+    /// By [`Line`](tidewater_policy::failover::Line).
+    pub unanswered: [Unanswered<Watch>; 2],
+    /// The connection that the pair calls its second. The route shows it a little later.
+    pub second: Option<Arc<Connection>>,
     pub resting: Resting,
     /// A message has run since the keeper last looked.
     pub has_traded: bool,
@@ -92,7 +95,8 @@ impl Link {
             keys: watch::Sender::default(),
             judgement: Mutex::new(Judgement {
                 pair,
-                unanswered: Unanswered::default(),
+                unanswered: Default::default(),
+                second: None,
                 resting: Resting::default(),
                 has_traded: false,
                 has_doubted: false,
@@ -230,7 +234,13 @@ impl Link {
 
     /// Has the keeper watch a copy.
     pub fn watch(&self, watch: Watch, sent: Instant) {
-        if lock(&self.judgement).unanswered.push(self.micros(sent), is_cancel(&watch.entry.action), watch) {
+        let Judgement { unanswered, second, .. } = &mut *lock(&self.judgement);
+        let is_at_second = second.as_ref().is_some_and(|it| Arc::ptr_eq(it, &watch.connection));
+        if unanswered[usize::from(is_at_second)].push(
+            self.micros(sent),
+            is_cancel(&watch.entry.action),
+            watch,
+        ) {
             self.review.notify_one();
         }
     }

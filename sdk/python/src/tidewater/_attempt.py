@@ -1,4 +1,4 @@
-"""One copy of a message. A late one goes to the second gateway too, once the client's `Pair` advises it."""
+"""One copy of a message. A late one goes to the other gateway too, once the client's `Pair` advises it."""
 
 import asyncio
 from collections.abc import Callable
@@ -11,7 +11,7 @@ from ._time import Backoff
 
 
 class Attempt:
-    """Gives `on_reply` the copy's final reply, or the second gateway's outcome if that comes first."""
+    """Gives `on_reply` the copy's final reply, or the other gateway's outcome if that comes first."""
 
     __slots__ = (
         "_backoff",
@@ -54,20 +54,23 @@ class Attempt:
 
     def review(self) -> None:
         link, now_s = self._link, asyncio.get_running_loop().time()
-        if self.done() or now_s >= self._until_s or self._connection is not link.first:
+        at_second = self._connection is link.second
+        if self.done() or now_s >= self._until_s or not (at_second or self._connection is link.first):
             link.unanswered.remove(self)
             return
-        link.pair.heard(self._connection.heard_s)
-        again_s = link.pair.review(now_s, self._sent_s, self._is_cancel)
+        if not at_second:
+            link.pair.heard(self._connection.heard_s)
+        again_s = link.pair.review(now_s, self._sent_s, self._is_cancel, at_second)
         link.review.set()
         if again_s is not None:
             link.unanswered.review_again(self, again_s)
             return
         link.unanswered.remove(self)
-        if link.second and link.carries(link.second, self._request["sender"]):
+        other = link.first if at_second else link.second
+        if other and link.carries(other, self._request["sender"]):
             self._on_second()
-            reply = link.second.call(self._request, self._until_s)
-            reply.add_done_callback(partial(self._answered, link.second))
+            reply = other.call(self._request, self._until_s)
+            reply.add_done_callback(partial(self._answered, other))
 
     def _answered(self, connection: Connection, second: asyncio.Future[wire.Reply | None]) -> None:
         copy = second.result()

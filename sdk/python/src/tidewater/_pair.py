@@ -7,6 +7,9 @@ diverted to it until the first is well again. If it is still being beaten after 
 unless the other's pings are late too. It is then on trial as the second, and left only if it does not get
 well.
 
+A message is watched wherever it went. One that is late at the second gateway has that gateway pinged, and
+follows to the first if the second stays silent or ails.
+
 It follows the Rust SDK's `failover/pair.rs`, which explains each constant. Times are in seconds."""
 
 import math
@@ -46,6 +49,7 @@ def _outdoes(wait_s: float, other_s: float) -> bool:
 class _Pings:
     due_s: float
     sent_s: float = 0
+    answered_s: float = 0
     unanswered: bool = False
     was_paused: bool = False
     least_s: float | None = None
@@ -62,7 +66,7 @@ class _Pings:
         return (_FIRST_GUESS_S if self.least_s is None else self.least_s) * 1.25 + _GRACE_S
 
     def answered(self, now_s: float, height: int, ails: bool) -> float:
-        self.unanswered, self.height, self.ails = False, height, ails
+        self.unanswered, self.answered_s, self.height, self.ails = False, now_s, height, ails
         if self.was_paused:
             return _FIRST_GUESS_S if self.least_s is None else self.least_s
         took_s = max(now_s - self.sent_s, 0)
@@ -74,6 +78,10 @@ class _Pings:
     def late_s(self, now_s: float) -> float:
         """How late the newest ping was, or is by now."""
         return now_s - self.sent_s - self.late_after_s() if self.unanswered else self.last_excess_s
+
+    def is_unwell(self, now_s: float) -> bool:
+        """Whether it says that it ails, or its last word that it does not is out of date."""
+        return self.ails or (self.unanswered and self.late_s(now_s) >= _ALARMING_S)
 
 
 class Pair:
@@ -128,21 +136,23 @@ class Pair:
     def review_at_s(self, sent_s: float) -> float:
         return sent_s + self.patience_s * 0.75
 
-    def review(self, now_s: float, sent_s: float, is_cancel: bool) -> float | None:
-        """When to ask again about a message in flight, or `None` to send it to the second gateway too."""
+    def review(self, now_s: float, sent_s: float, is_cancel: bool, at_second: bool = False) -> float | None:
+        """When to ask again about a message in flight, or `None` to send it to the other gateway too."""
         waited_s, patience_s = now_s - sent_s, self.patience_s
-        if self.diverted:
+        if self.diverted and not at_second:
             return None
         if now_s < self.review_at_s(sent_s):
             return self.review_at_s(sent_s)
+        if self.diverted and self._first.unanswered:
+            return now_s + waited_s / 4
         silence_s = patience_s / (8 if is_cancel else 2)
         is_suspect = now_s >= self._heard_s + silence_s or waited_s >= patience_s * 1.5
-        asked_after_s = self._asked_s - sent_s
-        if asked_after_s < _LAST_MOVE_S:
-            gap_s = min(patience_s * 0.75, _COMPARING_S)
-        else:
-            gap_s = max(patience_s * 0.75, asked_after_s)
-        if is_suspect and now_s >= max(self._asked_s + gap_s, self._rest_until_s):
+        if at_second and self._second:
+            if self._second.is_unwell(now_s):
+                return None
+            if not self._second.unanswered and now_s >= self._ping_again_s(sent_s, self._second.sent_s):
+                self._second.due_s = now_s
+        elif is_suspect and now_s >= self._ping_again_s(sent_s, self._asked_s):
             self._first.due_s = self._asked_s = now_s
             if self._second and waited_s >= patience_s * 1.5:
                 self._second.due_s = now_s
@@ -156,7 +166,7 @@ class Pair:
     def first_answered(self, now_s: float, height: int, ails: bool) -> None:
         late_s = now_s - self._late_at_s()
         self._first.answered(now_s, height, ails)
-        still_ails = self.diverted and ails and self._second is not None and not self._second.ails
+        still_ails = self.diverted and ails and self._second is not None and not self._second.is_unwell(now_s)
         is_behind = self._is_behind() and (self.diverted or not self._first.was_paused)
         if ails and self._second:
             self._second.due_s = now_s
@@ -179,11 +189,13 @@ class Pair:
         if second is None:
             return
         prompt_s = second.late_after_s()
+        # One that ails and yet shows new blocks is only slow, and so better than one that is silent.
+        goes_on = second.answered_s >= self._late_at_s() and height > max(second.height, first.height)
         took_s = second.answered(now_s, height, ails)
         is_current = not ails and height + _BEHIND_BLOCKS > first.height
         is_nearer = first.least_s is not None and _outdoes(took_s, first.least_s)
         self._nearer = self._nearer + 1 if is_nearer and is_current else 0
-        # What the first has not answered would be watched by nobody after the swap, so it follows now.
+        # What the first has not answered follows before the swap.
         self.diverted |= self._nearer >= _CONVINCING_PINGS
         self._second_passed = self._second_passed + 1 if is_current and took_s < prompt_s else 0
         if self._second_passed >= _CONVINCING_PINGS:
@@ -196,8 +208,10 @@ class Pair:
         elif second.least_s is not None and _outdoes(second.least_s, first.least_s):
             second.due_s = now_s + self._silence_s / _PINGS_PER_SILENCE
         is_silent = first.unanswered and second.sent_s >= self._late_at_s()
-        if is_current and (is_silent or first.ails):
+        if (is_current and first.ails) or (is_silent and (is_current or goes_on)):
             self._beaten(now_s)
+        elif is_silent and ails and not self.diverted:
+            second.due_s = now_s + min(max((now_s - self._late_at_s()) / 2, _COMPARING_S / 4), _LIMP_S / 4)
         elif self._is_behind() and not self.diverted:
             first.due_s = now_s
         elif (self._was_late and took_s < prompt_s) or first.ails:
@@ -250,6 +264,11 @@ class Pair:
             self._beaten_since_s += gap_s
         if self._trial_until_s is not None:
             self._trial_until_s += gap_s
+
+    def _ping_again_s(self, sent_s: float, asked_s: float) -> float:
+        asked_after_s, gap_s = asked_s - sent_s, self.patience_s * 0.75
+        gap_s = min(gap_s, _COMPARING_S) if asked_after_s < _LAST_MOVE_S else max(gap_s, asked_after_s)
+        return max(asked_s + gap_s, self._rest_until_s)
 
     def _is_behind(self) -> bool:
         return self._second is not None and self._first.height + _BEHIND_BLOCKS <= self._second.height

@@ -11,7 +11,7 @@
 //! | [`Peers`] | Which of several nodes is in use, and when is a better one gone back to? |
 //! | [`Executors`] | All of that for a gateway or a follower, and the nodes that report blocks to it |
 //! | [`Pair`] | All of that for a client and its two gateways |
-//! | [`Unanswered`] | Which of a client's messages goes to its second gateway now? |
+//! | [`Unanswered`] | Which of a client's messages goes to its other gateway now? |
 
 mod executors;
 mod pair;

@@ -6,6 +6,9 @@
 //! *diverted* to it until the first is well again, and all that is unanswered follows. If it is still being
 //! beaten after a second the two swap places, unless the other's pings are late too: busy gateways beat each other by chance.
 //!
+//! A message is watched wherever it went. One that is late at the second gateway has that gateway pinged, and follows to the first
+//! if the second stays silent or ails.
+//!
 //! The beaten gateway is kept as the second, on trial, and replaced only if it does not get well. A client that leaves a gateway has
 //! to log all its senders in again, and has no spare meanwhile. When thousands do so at once, they make the next gateway slow.
 //!
@@ -50,6 +53,14 @@ pub enum Line {
     Second,
 }
 
+impl Line {
+    pub const BOTH: [Self; 2] = [Self::First, Self::Second];
+
+    pub fn other(self) -> Self {
+        Self::BOTH[1 - self as usize]
+    }
+}
+
 /// What [`Pair::poll`] asks its caller to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -69,10 +80,10 @@ pub struct Pong {
     pub ails: bool,
 }
 
-/// What to do about a message that the first gateway has not answered.
+/// What to do about a message that a gateway has not answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Advice {
-    /// Send it to the second too.
+    /// Send it to the other too.
     Copy,
     /// Ask again at this time, or as soon as traffic is diverted.
     Wait(Micros),
@@ -82,6 +93,7 @@ pub(super) enum Advice {
 struct Pings {
     due_us: Micros,
     sent_us: Micros,
+    answered_us: Micros,
     unanswered: bool,
     /// This process has stood still since the last ping was sent, so its round trip and its height say nothing of the gateway.
     was_paused: bool,
@@ -107,7 +119,7 @@ impl Pings {
 
     /// Returns the round trip.
     fn answered(&mut self, now_us: Micros, pong: Pong) -> Micros {
-        (self.unanswered, self.height, self.ails) = (false, pong.height, pong.ails);
+        (self.unanswered, self.answered_us, self.height, self.ails) = (false, now_us, pong.height, pong.ails);
         if self.was_paused {
             return self.least_us.unwrap_or(FIRST_GUESS_US);
         }
@@ -122,6 +134,11 @@ impl Pings {
     fn late_us(&self, now_us: Micros) -> Micros {
         let waited_us = now_us.saturating_sub(self.sent_us + self.late_after_us());
         if self.unanswered { waited_us } else { self.last_excess_us }
+    }
+
+    /// Whether it says that it ails, or its last word that it does not is out of date.
+    fn is_unwell(&self, now_us: Micros) -> bool {
+        self.ails || self.unanswered && self.late_us(now_us) >= ALARMING_US
     }
 }
 
@@ -232,26 +249,35 @@ impl Pair {
         sent_us + self.wait.patience_us() * 3 / 4
     }
 
-    /// Advises on a message that has had no extra copy yet. An order is never copied for its wait alone, which would
-    /// add to an overload.
-    pub(super) fn review(&mut self, now_us: Micros, sent_us: Micros, is_cancel: bool) -> Advice {
+    /// Advises on a message that went by `line`, and has had no extra copy yet. An order is never copied for its wait alone,
+    /// which would add to an overload.
+    pub(super) fn review(&mut self, now_us: Micros, line: Line, sent_us: Micros, is_cancel: bool) -> Advice {
         let (waited_us, patience_us) = (now_us.saturating_sub(sent_us), self.wait.patience_us());
-        if self.diverted {
+        if self.diverted && line == Line::First {
             return Advice::Copy;
         } else if now_us < self.review_at_us(sent_us) {
             return Advice::Wait(self.review_at_us(sent_us));
+        } else if self.diverted && self.first.unanswered {
+            // It has nowhere else to go.
+            return Advice::Wait(now_us + waited_us / 4);
         }
-        // An order that was acknowledged may be waiting for its seal. One that is cut off may go on answering other
-        // requests.
-        let silence_us = if is_cancel { patience_us / 8 } else { patience_us / 2 };
-        let is_suspect = now_us >= self.heard_us + silence_us || waited_us >= patience_us * 3 / 2;
         // When the venue is slow every client asks, and a ping costs a gateway as much as a message does. So a message has it
         // pinged again only once its wait has doubled, unless a move could still bring its outcome in time.
         let again_us = |asked_us: Micros| match asked_us.saturating_sub(sent_us) {
             ..LAST_MOVE_US => asked_us + (patience_us * 3 / 4).min(COMPARING_US),
             asked_after_us => asked_us + asked_after_us.max(patience_us * 3 / 4),
         };
-        if is_suspect && now_us >= self.asked_us.map_or(0, again_us).max(self.rest_until_us) {
+        // An order that was acknowledged may be waiting for its seal. One that is cut off may go on answering other
+        // requests.
+        let silence_us = if is_cancel { patience_us / 8 } else { patience_us / 2 };
+        let is_suspect = now_us >= self.heard_us + silence_us || waited_us >= patience_us * 3 / 2;
+        if let Some(second) = self.second.as_mut().filter(|_| line == Line::Second) {
+            if second.is_unwell(now_us) {
+                return Advice::Copy;
+            } else if !second.unanswered && now_us >= again_us(second.sent_us).max(self.rest_until_us) {
+                second.due_us = now_us;
+            }
+        } else if is_suspect && now_us >= self.asked_us.map_or(0, again_us).max(self.rest_until_us) {
             (self.first.due_us, self.asked_us) = (now_us, Some(now_us));
             if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
                 second.due_us = now_us;
@@ -278,7 +304,7 @@ impl Pair {
             if let Some(second) = self.second.as_mut().filter(|_| pong.ails) {
                 second.due_us = now_us;
             }
-            if was_diverted && self.ails_alone()
+            if was_diverted && self.ails_alone(now_us)
                 || self.is_behind() && (was_diverted || !self.first.was_paused)
             {
                 return self.beaten(now_us);
@@ -294,11 +320,14 @@ impl Pair {
             self.trouble = passed.filter(|&(_, passed)| passed <= CONVINCING_PINGS);
         } else if let Some(second) = &mut self.second {
             let prompt_us = second.late_after_us();
+            // One that ails and yet shows new blocks is only slow, and so better than one that is silent.
+            let goes_on =
+                second.answered_us >= late_at_us && pong.height > second.height.max(self.first.height);
             let took_us = second.answered(now_us, pong);
             let is_current = !pong.ails && pong.height.0 + BEHIND_BLOCKS > self.first.height.0;
             let is_nearer = self.first.least_us.is_some_and(|first_us| outdoes(took_us, first_us));
             self.nearer = if is_nearer && is_current { self.nearer + 1 } else { 0 };
-            // What the first has not answered would be watched by nobody after the swap, so it follows as in any diversion.
+            // What the first has not answered follows before the swap, as in any diversion.
             self.diverted |= self.nearer >= CONVINCING_PINGS;
             let has_passed = is_current && took_us < prompt_us;
             let trial =
@@ -314,8 +343,11 @@ impl Pair {
                 second.due_us = now_us + self.silence_us / PINGS_PER_SILENCE;
             }
             let is_silent = self.first.unanswered && second.sent_us >= late_at_us;
-            if is_current && (is_silent || self.first.ails) {
+            if is_current && self.first.ails || is_silent && (is_current || goes_on) {
                 self.beaten(now_us);
+            } else if is_silent && pong.ails && !self.diverted {
+                second.due_us =
+                    now_us + (now_us.saturating_sub(late_at_us) / 2).clamp(COMPARING_US / 4, LIMP_US / 4);
             } else if self.is_behind() && !self.diverted {
                 // The first gateway's height is the older reading, so it gets a chance to show a newer one.
                 self.first.due_us = now_us;
@@ -326,8 +358,8 @@ impl Pair {
         }
     }
 
-    fn ails_alone(&self) -> bool {
-        self.first.ails && self.second.is_some_and(|second| !second.ails)
+    fn ails_alone(&self, now_us: Micros) -> bool {
+        self.first.ails && self.second.is_some_and(|second| !second.is_unwell(now_us))
     }
 
     fn is_behind(&self) -> bool {

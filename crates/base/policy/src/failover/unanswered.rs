@@ -1,10 +1,11 @@
-//! What a client has sent to its first gateway, until it is answered or has gone to the second too.
+//! What a client has sent to one of its gateways, until it is answered or has gone to the other too. A client keeps one for
+//! each [`Line`], and swaps them when its gateways change places.
 
 use std::collections::VecDeque;
 
 use tidewater_types::{Action, Class, Micros};
 
-use super::pair::{Advice, Pair};
+use super::pair::{Advice, Line, Pair};
 
 #[derive(Debug)]
 struct Sent<T> {
@@ -36,11 +37,12 @@ impl<T> Unanswered<T> {
         kind.len() == 1
     }
 
-    /// The next message to send to the second gateway too, or else when to ask again. Ask also after each pong, and
+    /// The next message to send to the other gateway than `line`'s too, or else when to ask again. Ask also after each pong, and
     /// call [`Pair::poll`] afterwards.
     pub fn next_copy(
         &mut self,
         pair: &mut Pair,
+        line: Line,
         now_us: Micros,
         mut is_awaited: impl FnMut(&T) -> bool,
     ) -> Result<T, Micros> {
@@ -49,7 +51,7 @@ impl<T> Unanswered<T> {
         }
         let (older, mut due_us) = (self.older_kind(), Micros::MAX);
         for kind in [older, 1 - older] {
-            match self.kinds[kind].front().map(|sent| pair.review(now_us, sent.at_us, kind == 1)) {
+            match self.kinds[kind].front().map(|sent| pair.review(now_us, line, sent.at_us, kind == 1)) {
                 Some(Advice::Copy) => return Ok(self.kinds[kind].pop_front().expect("just seen").message),
                 Some(Advice::Wait(until_us)) => due_us = due_us.min(until_us),
                 None => {}
@@ -58,7 +60,7 @@ impl<T> Unanswered<T> {
         Err(due_us)
     }
 
-    /// Everything, in the order in which it was sent, for when the first gateway is gone.
+    /// Everything, in the order in which it was sent, for when its gateway is gone.
     pub fn drain(&mut self) -> impl Iterator<Item = T> {
         std::iter::from_fn(|| Some(self.kinds[self.older_kind()].pop_front()?.message))
     }

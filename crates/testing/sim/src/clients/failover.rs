@@ -14,11 +14,11 @@ const SILENCE_US: Micros = 2000 * MS;
 
 pub(super) struct Failover {
     pair: Pair,
-    /// By [`Line`], as is `pings`.
+    /// By [`Line`], as are the next two.
     gateways: [GatewayId; 2],
     /// The ids of those that are awaited.
     pings: [Option<u32>; 2],
-    unanswered: Unanswered<(Ticket, CopyId)>,
+    unanswered: [Unanswered<(Ticket, CopyId)>; 2],
     /// It rests once it has sent nothing for a while.
     active_until_us: Micros,
 }
@@ -33,11 +33,17 @@ impl Failover {
                 pair: Pair::new(0, SILENCE_US),
                 gateways: [home, second % count].map(|it| GatewayId(it as u16)),
                 pings: [None; 2],
-                unanswered: Unanswered::default(),
+                unanswered: Default::default(),
                 active_until_us: 0,
             }
         };
         (0..count).map(new).collect()
+    }
+
+    fn swap(&mut self) {
+        self.gateways.reverse();
+        self.pings.reverse();
+        self.unanswered.reverse();
     }
 }
 
@@ -55,9 +61,9 @@ impl Clients {
         let failover = &mut self.failovers[usize::from(home.0)];
         failover.pair.sent();
         failover.active_until_us = now_us + SILENCE_US;
-        if let Some(copy) = copy.filter(|_| !is_diverted) {
-            failover.unanswered.push(now_us, is_cancel, (ticket, copy));
-            self.intents[ticket].timed = is_cancel.then_some((home, now_us));
+        if let Some(copy) = copy {
+            failover.unanswered[usize::from(is_diverted)].push(now_us, is_cancel, (ticket, copy));
+            self.intents[ticket].timed = (is_cancel && !is_diverted).then_some((home, now_us));
         }
         ticket
     }
@@ -97,11 +103,14 @@ impl Clients {
             ([true, true], false) => failover.pair.second_opened(now_us),
             _ => {}
         }
-        let [first, second] = failover.gateways;
-        while let Ok((ticket, _)) = failover.unanswered.next_copy(&mut failover.pair, now_us, |(_, copy)| {
-            self.endpoints[usize::from(first.0)].open.contains_key(copy)
-        }) {
-            self.follow(now_us, ticket, second);
+        for line in Line::BOTH {
+            let [own, other] = [line, line.other()].map(|line| failover.gateways[line as usize]);
+            let unanswered = &mut failover.unanswered[line as usize];
+            while let Ok((ticket, _)) = unanswered.next_copy(&mut failover.pair, line, now_us, |(_, copy)| {
+                self.endpoints[usize::from(own.0)].open.contains_key(copy)
+            }) {
+                self.follow(now_us, ticket, other);
+            }
         }
         while let Some(step) = failover.pair.poll(now_us) {
             match step {
@@ -114,10 +123,7 @@ impl Clients {
                     );
                 }
                 Step::Leave(line, _) => self.leave(now_us, failover, line),
-                Step::Swap => {
-                    failover.gateways.reverse();
-                    failover.pings.reverse();
-                }
+                Step::Swap => failover.swap(),
             }
         }
     }
@@ -126,11 +132,10 @@ impl Clients {
         failover.pair.closed(now_us, line);
         failover.pings[line as usize] = None;
         if line == Line::First {
-            failover.gateways.reverse();
-            failover.pings.reverse();
-            for (ticket, _) in failover.unanswered.drain() {
-                self.follow(now_us, ticket, failover.gateways[0]);
-            }
+            failover.swap();
+        }
+        for (ticket, _) in failover.unanswered[Line::Second as usize].drain() {
+            self.follow(now_us, ticket, failover.gateways[0]);
         }
     }
 

@@ -29,7 +29,8 @@ struct Failover {
     pair: Pair,
     /// The workload's own line and its standby, as the pair's first and second.
     lines: [u32; 2],
-    unanswered: Unanswered<CopyId>,
+    /// At the first and the second.
+    unanswered: [Unanswered<CopyId>; 2],
     /// For the first and the second: a pong that is crossing the distance between regions.
     pongs: [Option<(Micros, Pong)>; 2],
     wake_us: Micros,
@@ -57,10 +58,10 @@ impl Failovers {
     }
 
     #[inline]
-    pub fn sent(&mut self, number: u32, copy: CopyId, is_cancel: bool, sent_us: Micros) {
+    pub fn sent(&mut self, (number, line): (u32, u32), copy: CopyId, is_cancel: bool, sent_us: Micros) {
         let failover = &mut self.all[number as usize];
         failover.pair.sent();
-        if failover.unanswered.push(sent_us, is_cancel, copy) {
+        if failover.unanswered[usize::from(failover.lines[1] == line)].push(sent_us, is_cancel, copy) {
             let review_us = failover.pair.review_at_us(sent_us);
             self.wake(number, review_us);
         }
@@ -87,7 +88,7 @@ impl Failover {
     fn swap(&mut self) {
         self.lines.reverse();
         self.pongs.reverse();
-        self.unanswered = Unanswered::default();
+        self.unanswered.reverse();
     }
 }
 
@@ -105,7 +106,7 @@ impl Connections {
             self.failovers.all.push(Failover {
                 pair,
                 lines: own,
-                unanswered: Unanswered::default(),
+                unanswered: Default::default(),
                 pongs: [None; 2],
                 wake_us: Micros::MAX,
             });
@@ -147,7 +148,8 @@ impl Connections {
             }
         }
         let is_diverted = pair.is_diverted();
-        let review_us = self.copy_unanswered(number, now_us);
+        let [first_us, second_us] = Role::BOTH.map(|role| self.copy_unanswered(number, role, now_us));
+        let review_us = first_us.min(second_us);
         if is_diverted {
             self.move_waiting(first, second);
         }
@@ -177,12 +179,14 @@ impl Connections {
     }
 
     /// Returns when the next may be due a copy.
-    fn copy_unanswered(&mut self, number: usize, now_us: Micros) -> Micros {
+    fn copy_unanswered(&mut self, number: usize, role: Role, now_us: Micros) -> Micros {
         loop {
             let Failover { pair, unanswered, lines, .. } = &mut self.failovers.all[number];
-            let second = lines[1];
-            match unanswered.next_copy(pair, now_us, |&copy| self.ledger.awaited(copy).is_some()) {
-                Ok(copy) => self.send_again(second, copy, now_us),
+            let other = lines[role.other() as usize];
+            match unanswered[role as usize]
+                .next_copy(pair, role, now_us, |&copy| self.ledger.awaited(copy).is_some())
+            {
+                Ok(copy) => self.send_again(other, copy, now_us),
                 Err(due_us) => return due_us,
             }
         }
@@ -195,7 +199,7 @@ impl Connections {
         }
     }
 
-    /// All that was in flight on a lost first connection gets one more copy.
+    /// All that was in flight on a lost connection gets one more copy.
     pub(super) fn failover_line_closed(&mut self, index: u32, now_us: Micros) {
         let Some(number) = self.line(index).failover else { return };
         let has_second = self.is_up(self.failovers.all[number as usize].lines[1]);
@@ -203,13 +207,10 @@ impl Connections {
         let role = if failover.lines[0] == index { Role::First } else { Role::Second };
         failover.pair.closed(now_us, role);
         failover.pongs[role as usize] = None;
-        let mut unanswered = Unanswered::default();
-        if role == Role::First {
-            unanswered = std::mem::take(&mut failover.unanswered);
-            if has_second {
-                // The pair expects a pong to any ping that the second had not answered.
-                failover.swap();
-            }
+        let mut unanswered = std::mem::take(&mut failover.unanswered[role as usize]);
+        if role == Role::First && has_second {
+            // The pair expects a pong to any ping that the second had not answered.
+            failover.swap();
         }
         let first = failover.lines[0];
         for copy in unanswered.drain() {

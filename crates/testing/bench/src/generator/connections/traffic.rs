@@ -22,7 +22,6 @@ impl Connections {
     pub(super) fn write_line(&mut self, index: u32) {
         let line = &mut self.lines[index as usize];
         line.queued_to_write = false;
-        let leading = self.failovers.led_by(index, line);
         let Some(session) = &mut line.session else { return };
         let (gateway, connection, reads) = (line.gateway, session.id, line.reads || !self.measuring);
         let (seen, sent_us) = (self.gateways.seen(gateway), clock::now_us());
@@ -41,8 +40,8 @@ impl Connections {
                 if from != gateway {
                     self.recorder.record(&Event::Diverted { copy, from });
                 }
-                if let Some(number) = leading {
-                    self.failovers.sent(number, copy, is_cancel, sent_us);
+                if let Some(number) = line.failover {
+                    self.failovers.sent((number, index), copy, is_cancel, sent_us);
                 }
             }
             self.ledger.sent(slot, reads.then_some(connection), sent_us);
