@@ -70,13 +70,13 @@ impl Fetches {
     ) -> io::Result<Micros> {
         while now_us >= self.due_us
             && let Some(place) =
-                self.waiting.iter().position(|(it, _)| out.queues().bulk(it.asker).extra_room_bytes() > 0)
+                self.waiting.iter().position(|(it, _)| out.queues().bulk(it.asker).room_bytes() > 0)
             && let Some((fetch, first_receipt)) = self.waiting.remove(place)
         {
             // What has reached the asker meanwhile is left out. A receipt from before it asked may be an earlier run's.
             let receipt = fetch.receipt(lanes);
             let from = if first_receipt < fetch.from { fetch.from.max(receipt + 1) } else { fetch.from };
-            let room_bytes = out.queues().bulk(fetch.asker).extra_room_bytes();
+            let room_bytes = out.queues().bulk(fetch.asker).room_bytes();
             let batches = batch_store.read(fetch.lane, from..=fetch.to, room_bytes)?;
             if batches.len() > 8 {
                 self.due_us = now_us + GAP_US;

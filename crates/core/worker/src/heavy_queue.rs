@@ -1,12 +1,10 @@
 //! Where this worker's heavy batches wait while links or disks carry less than is offered.
 //!
 //! Once a batch is in a socket or a log, nothing can pass it, and votes and executors wait for it. So a heavy batch leaves its
-//! author only while the links have room, no queue stands at its port or in the network, and no more is on its way than gets
+//! author only while the links have room, its own batches fill no queue at its port, and no more is on its way than gets
 //! certified in a *round*, which is [`Timers::certificate_us`]. Light batches never wait here. What does wait is a backlog from
 //! which the leader finds the capacity (`journal/one-rule-for-capacity.md`).
 
-mod drops;
-mod link_rate;
 mod near_links;
 #[cfg(test)]
 mod tests;
@@ -22,7 +20,6 @@ use tidewater_types::send_queue::SendQueue;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, QUORUM, REPLICAS, ReplicaId};
 
-use self::link_rate::LinkRate;
 use self::near_links::NearLinks;
 use self::window::Window;
 
@@ -37,8 +34,6 @@ const LEFT_BEHIND_BYTES: u64 = 256 << 10;
 const RATE_US: f64 = 200_000.0;
 /// A queue counts for no more than this multiple of its age. It would seem long while cold connections open their windows.
 const MOST_AGES: u64 = 2;
-/// About what a batch takes on a link beside its body. A throttled lane's batches are only a few times that.
-const FRAMING_BYTES: u64 = 128;
 const LATELY_US: Micros = 1_000_000;
 /// Links' round trips are read about this often.
 const LEAST_ROUND_US: Micros = 10_000;
@@ -57,11 +52,10 @@ struct Held {
 enum Cause {
     Certificates,
     Sockets,
-    RoundTrips,
     Port,
 }
 
-const CAUSES: [&str; 4] = ["certificates", "sockets", "round_trips", "port"];
+const CAUSES: [&str; 3] = ["certificates", "sockets", "port"];
 
 pub struct HeavyQueue {
     round_trip_us: Micros,
@@ -70,12 +64,8 @@ pub struct HeavyQueue {
     full_until_us: [Micros; REPLICAS],
     held: VecDeque<Held>,
     held_bytes: u64,
-    /// When it was last empty.
-    empty_us: Micros,
     window: Window,
-    link_rate: LinkRate,
     near_links: NearLinks,
-    pace_us: Micros,
     /// The bytes that have left since batches began to wait, and the time since. Both fade.
     drained_bytes: f64,
     drained_us: f64,
@@ -97,11 +87,8 @@ impl HeavyQueue {
             full_until_us: [0; REPLICAS],
             held: VecDeque::new(),
             held_bytes: 0,
-            empty_us: 0,
             window: Window::new(&Timers::of(layout)),
-            link_rate: LinkRate::new(round_us),
             near_links: NearLinks::new(me, layout, round_us),
-            pace_us: layout.pace_us,
             drained_bytes: 0.0,
             drained_us: 0.0,
             faded_us: 0,
@@ -128,7 +115,6 @@ impl HeavyQueue {
     pub fn push(&mut self, now_us: Micros, batch: PackedBatch, list_price: u32) {
         if self.held.is_empty() {
             (self.drained_bytes, self.drained_us, self.faded_us) = (0.0, 0.0, now_us);
-            self.empty_us = now_us;
         }
         self.held_bytes += batch.0.body.len() as u64;
         self.held.push_back(Held { batch, list_price, cut_us: now_us });
@@ -136,22 +122,20 @@ impl HeavyQueue {
 
     /// The next batch and its list price, if it may leave.
     pub fn pop(&mut self, now_us: Micros, links: &Links) -> Option<(PackedBatch, u32)> {
-        self.link_rate.watch(now_us, links, self.held.front().map_or(0, |_| now_us - self.empty_us));
         self.near_links.watch(now_us, links);
         if let Some((cause, since_us)) = self.waiting.take() {
             self.waited_us[cause as usize] += now_us - since_us;
         }
-        self.held.front()?;
+        let bytes = self.held.front()?.batch.0.body.len() as u64;
         if let Some(cause) = self.cause_to_wait(now_us, links) {
             (self.waiting, self.waited_at_us) = (Some((cause, now_us)), Some(now_us));
             return None;
         }
         let Held { batch, list_price, .. } = self.held.pop_front()?;
-        let bytes = batch.0.body.len() as u64;
         self.held_bytes -= bytes;
         self.drained_bytes += bytes as f64;
+        self.near_links.note_left(bytes);
         self.window.note_left(now_us, batch.0.tip.seq, bytes);
-        self.link_rate.note_left(now_us, bytes + FRAMING_BYTES, self.pace_us);
         Some((batch, list_price))
     }
 
@@ -160,8 +144,6 @@ impl HeavyQueue {
             Some(Cause::Certificates)
         } else if !self.have_room(now_us, links) {
             Some(Cause::Sockets)
-        } else if !self.link_rate.has_room(now_us) {
-            Some(Cause::RoundTrips)
         } else {
             (!self.near_links.have_room(now_us, links)).then_some(Cause::Port)
         }
@@ -203,6 +185,7 @@ impl HeavyQueue {
         held.sort_unstable();
         let certified = held[REPLICAS - QUORUM].max(listed.committed.unwrap_or(0));
         self.window.follow(now_us, certified, synced, timers);
+        self.round_trip_us = timers.round_trip_us;
     }
 
     /// How long a batch that is cut now would wait. A queue that has had no certificate for as long as a lane may lag lacks a

@@ -149,6 +149,16 @@ fn an_answer_waits_for_room_fills_no_more_and_leaves_out_what_has_arrived_meanwh
 }
 
 #[test]
+fn a_longer_route_shortens_no_answer() {
+    let mut rig = Rig::new();
+    (1..=20).for_each(|seq| rig.stream(seq));
+    rig.measure(peer(1), 0, 0);
+    rig.out.queues_mut().0.values_mut().flatten().for_each(|queue| queue.delay_us = 300_000);
+    rig.give(peer(1), ToWorker::Fetch { lane: LANE, from: 1, to: 20 });
+    assert_eq!(answers(rig.run_ms(1)), [(peer(1), vec![1, 2, 3])]);
+}
+
+#[test]
 fn a_receipt_from_before_the_request_leaves_nothing_out() {
     let mut rig = Rig::new();
     (1..=3).for_each(|seq| rig.stream(seq));

@@ -14,10 +14,11 @@ use crate::{Micros, NodeId};
 const WINDOWS: u64 = 2;
 
 const ETHERNET_PACKET_BYTES: u64 = 1_448;
-const SHORT_DELAY_US: Micros = 8_000;
 
 /// The longest that one lost packet holds a connection up, beyond a round trip. Links ask the kernel for this.
 pub const RETRANSMISSION_US: Micros = 30_000;
+/// The same for an acknowledgement that is put off.
+pub const LONGEST_ACK_DELAY_US: Micros = 20_000;
 
 /// One direction of one connection, as its sender last saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,11 +30,12 @@ pub struct SendQueue {
     pub packet_bytes: u64,
     /// For how long it has held bytes and had none acknowledged.
     pub stalled_us: Micros,
-    /// By how much its round trip exceeds its shortest: the queues that its packets meet in the network.
+    /// By how much its round trip exceeds its shortest of the last five minutes. That may be anybody's queue, or a longer route.
     pub delay_us: Micros,
-    /// Totals, which wrap. The second falls again when a packet proves to have been only late.
+    /// The total, which wraps.
     pub sent_packets: u32,
-    pub lost_packets: u32,
+    /// When it was last seen to have delivered something.
+    delivered_us: Micros,
     /// The total that had been acknowledged, and when that was read.
     acked: (u64, Micros),
 }
@@ -48,7 +50,7 @@ impl Default for SendQueue {
             stalled_us: 0,
             delay_us: 0,
             sent_packets: 0,
-            lost_packets: 0,
+            delivered_us: 0,
             acked: (0, 0),
         }
     }
@@ -59,7 +61,8 @@ impl SendQueue {
     pub fn measure(&mut self, now_us: Micros, bytes: u64, acked_bytes: u64, window_bytes: u64) {
         let stands = self.bytes > 0 && bytes > 0 && acked_bytes == self.acked.0;
         let stalled_us = if stands { self.stalled_us + (now_us - self.acked.1) } else { 0 };
-        *self = Self { bytes, window_bytes, stalled_us, acked: (acked_bytes, now_us), ..*self };
+        let delivered_us = if acked_bytes == self.acked.0 { self.delivered_us } else { now_us };
+        *self = Self { bytes, window_bytes, stalled_us, delivered_us, acked: (acked_bytes, now_us), ..*self };
     }
 
     /// How many full packets it holds.
@@ -67,8 +70,8 @@ impl SendQueue {
         self.bytes / self.packet_bytes
     }
 
-    pub fn acked_bytes(&self) -> u64 {
-        self.acked.0
+    pub fn delivered_us(&self) -> Micros {
+        self.delivered_us
     }
 
     pub fn measured_us(&self) -> Micros {
@@ -78,12 +81,6 @@ impl SendQueue {
     /// How much more it can take without delaying what follows by over a round trip.
     pub fn room_bytes(&self) -> u64 {
         (WINDOWS * self.window_bytes).saturating_sub(self.bytes)
-    }
-
-    /// The same for what is no first copy. A window may be from before the network had a queue, so that shrinks it too.
-    pub fn extra_room_bytes(&self) -> u64 {
-        (WINDOWS * self.window_bytes * SHORT_DELAY_US / self.delay_us.max(SHORT_DELAY_US))
-            .saturating_sub(self.bytes)
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -99,6 +96,11 @@ impl SendQueue {
 /// A link that delivers nothing for longer is not just slow or lossy. Its peer is dead, frozen or cut off.
 pub fn longest_gap_us(round_trip_us: Micros) -> Micros {
     2 * round_trip_us + RETRANSMISSION_US
+}
+
+/// An acknowledgement may wait for the next packet. This is what that adds to a round trip, where packets are `gap_us` apart.
+pub fn ack_delay_us(gap_us: f64) -> Micros {
+    (gap_us as Micros).min(LONGEST_ACK_DELAY_US)
 }
 
 /// The urgent and the [bulk](crate::peer::Message::is_bulk) connection of each link to a replica's node.

@@ -49,8 +49,7 @@ impl Gauge {
                 overtaking_packets: info.tcpi_rcv_ooopack,
                 queue_us: self.queue.delay_us,
             };
-            (self.queue.sent_packets, self.queue.lost_packets) =
-                (self.counts.sent_packets, self.counts.lost_packets);
+            self.queue.sent_packets = self.counts.sent_packets;
         }
         let mut queue = self.queue;
         queue.bytes += self.written_bytes;

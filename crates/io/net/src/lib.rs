@@ -14,6 +14,7 @@ extern crate self as tidewater_net;
 mod address_book;
 mod admission;
 mod clock;
+mod congestion;
 mod copier;
 mod copies;
 mod delay_line;

@@ -12,6 +12,7 @@ use tidewater_types::send_queue::SendQueue;
 use tidewater_types::{Micros, NodeId};
 
 use crate::admission::{Credentials, Incumbent};
+use crate::congestion::Congestion;
 use crate::copier::Copier;
 use crate::copies::{Copies, Datagram, Name, Route};
 use crate::delay_line::DelayLine;
@@ -34,9 +35,6 @@ const READS_PER_TURN: usize = 4;
 /// A turn writes what it has queued, up to so many chunks, and one chunk at least. A busy worker has about a megabyte for its
 /// executor in each.
 const MOST_WRITES_PER_TURN: usize = 16;
-/// Half of BBR's own period. A connection that is busy then is tried again.
-const RESTART_BBR_US: Micros = 5_000_000;
-const RESTART_BBR_AGAIN_US: Micros = 20_000;
 
 struct Channel {
     stream: TlsStream,
@@ -49,7 +47,7 @@ struct Channel {
     /// Since the last flush.
     queued_bytes: usize,
     gauge: Gauge,
-    restart_bbr_us: Micros,
+    congestion: Option<Congestion>,
 }
 
 pub(crate) struct Link {
@@ -79,13 +77,13 @@ impl Link {
         let is_slowed_by_loss = streams.iter().any(TlsStream::is_slowed_by_loss);
         let tolerates_loss = streams.iter().all(|stream| socket::tolerates_loss(stream.socket()));
         let channels = streams.map(|stream| Channel {
+            congestion: Congestion::new(stream.socket(), now_us),
             stream,
             delay_line: credentials.emulates.then(DelayLine::default),
             flush_us: 0,
             largest_bytes: 0,
             queued_bytes: 0,
             gauge: Gauge::default(),
-            restart_bbr_us: if tolerates_loss { now_us + RESTART_BBR_US } else { Micros::MAX },
         });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
         Self {
@@ -177,7 +175,7 @@ impl Link {
         now_us: Micros,
         wait_us: Micros,
     ) -> io::Result<usize> {
-        let Channel { stream, flush_us, largest_bytes, queued_bytes, gauge, .. } =
+        let Channel { stream, flush_us, largest_bytes, queued_bytes, gauge, congestion, .. } =
             &mut self.channels[channel];
         let (backlog_bytes, outbound) = (stream.backlog_bytes(), stream.outbound());
         outbound.extend_from_slice(&[0; 4]);
@@ -193,6 +191,7 @@ impl Link {
         *largest_bytes = length.max(if backlog_bytes > 0 { *largest_bytes } else { 0 });
         *queued_bytes += length;
         gauge.note_written(length);
+        congestion.iter_mut().for_each(Congestion::note_written);
         let others_us = if backlog_bytes > 0 { *flush_us } else { Micros::MAX };
         *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
         Ok(outbound.len() - message_at)
@@ -227,9 +226,9 @@ impl Link {
 
     /// Does what is due now and then.
     pub(crate) fn tend(&mut self, copier: &mut Copier, now_us: Micros) {
-        for channel in self.channels.iter_mut().filter(|channel| channel.restart_bbr_us <= now_us) {
-            let is_busy = socket::restart_bbr(channel.stream.socket()).is_ok_and(|is_done| !is_done);
-            channel.restart_bbr_us = now_us + if is_busy { RESTART_BBR_AGAIN_US } else { RESTART_BBR_US };
+        for Channel { stream, congestion, .. } in &mut self.channels {
+            // A connection that has failed says so when it is next used.
+            congestion.iter_mut().for_each(|it| _ = it.tend(stream.socket(), now_us));
         }
         self.copies.iter_mut().for_each(|copies| copies.probe(&mut copier.sockets, now_us));
     }

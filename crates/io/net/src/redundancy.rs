@@ -10,9 +10,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use tidewater_types::Micros;
-use tidewater_types::send_queue::SendQueue;
-
-use crate::socket::LONGEST_ACK_DELAY_US;
+use tidewater_types::send_queue::{SendQueue, ack_delay_us};
 
 /// On a shorter link, TCP repairs a loss about as soon as a copy would.
 pub const LONG_ROUND_TRIP_US: Micros = 2_000;
@@ -39,8 +37,10 @@ const BURST_LOSS: f64 = 0.004;
 /// node's own port if every link loses the second.
 const FULL_LINK_LOSS: f64 = 0.1;
 const FULL_PORT_LOSS: f64 = 0.025;
-/// A round trip that is so much longer than the link's shortest shows a queue.
+/// A round trip that is so much longer than the link's recent shortest shows a queue.
 const QUEUE_US: Micros = 8_000;
+/// A delay that has not once fallen in two such spans is a longer route.
+const ROUTE_SPAN_US: Micros = 1_500_000;
 /// By then the losses that the queue caused have come to light.
 const AFTER_QUEUE_US: Micros = 200_000;
 /// A queue that fills at once drops packets before smoothed round trips show it. So a loss counts only if none has shown so soon after.
@@ -54,7 +54,7 @@ pub struct TcpCounts {
     pub lost_packets: u32,
     /// Those that have come to it beyond a gap, which shows a loss the other way.
     pub overtaking_packets: u32,
-    /// By how much its round trips have lately exceeded its shortest.
+    /// By how much its round trips have lately exceeded its shortest of the last five minutes.
     pub queue_us: Micros,
 }
 
@@ -66,6 +66,8 @@ struct Link {
     lost: f64,
     /// 1 when a packet was lost on its way here. It fades like the counts.
     lost_inward: f64,
+    /// Its least delay in the last span and in this one, and when this one ends.
+    least_us: ([Micros; 2], Micros),
     queued_until_us: Micros,
     doubtful: Option<Doubtful>,
 }
@@ -81,6 +83,16 @@ struct Doubtful {
 impl Link {
     fn loss(&self) -> f64 {
         self.lost / (self.sent + FEW_PACKETS)
+    }
+
+    /// The part of a delay that its route does not explain.
+    fn queue_us(&mut self, now_us: Micros, delay_us: Micros) -> Micros {
+        let ([last_us, least_us], end_us) = &mut self.least_us;
+        if now_us >= *end_us {
+            (*last_us, *least_us, *end_us) = (*least_us, delay_us, now_us + ROUTE_SPAN_US);
+        }
+        *least_us = delay_us.min(*least_us);
+        delay_us - *last_us.min(least_us)
     }
 }
 
@@ -133,9 +145,8 @@ impl<Peer: Ord> Redundancy<Peer> {
             self.review(now_us);
         }
         let link = self.links.entry(peer).or_insert(Link { last: readings, ..Link::default() });
-        // An acknowledgement may wait for the next packet. So the bulk connection, which is often idle, says little.
-        let ack_delay_us = ((FADE_US / link.sent) as Micros).min(LONGEST_ACK_DELAY_US);
-        if readings[0].queue_us > QUEUE_US + ack_delay_us {
+        // The bulk connection is often idle, and so says little.
+        if link.queue_us(now_us, readings[0].queue_us) > QUEUE_US + ack_delay_us(FADE_US / link.sent) {
             link.queued_until_us = now_us + AFTER_QUEUE_US;
             self.queued_until_us = link.queued_until_us;
         }

@@ -6,8 +6,7 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tidewater_types::Micros;
-use tidewater_types::send_queue::RETRANSMISSION_US;
+use tidewater_types::send_queue::{LONGEST_ACK_DELAY_US, RETRANSMISSION_US};
 
 /// How long a peer may leave data or probes unacknowledged before its link is dropped.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
@@ -22,7 +21,6 @@ const LONGEST_RETRANSMISSION_MS: libc::c_int = 1_000;
 /// By default, a lost packet with none behind it is sent again after a round trip and 200 ms, and no seal waits that long.
 /// Linux allows no less than two ticks, which may be 10 ms each.
 const LEAST_RETRANSMISSION_US: libc::c_int = RETRANSMISSION_US as libc::c_int;
-pub(crate) const LONGEST_ACK_DELAY_US: Micros = 20_000;
 /// A round trip of the largest burst, on one link.
 const OPEN_WINDOW_BYTES: libc::c_int = 2 << 20;
 
@@ -66,20 +64,6 @@ pub(crate) fn tolerate_loss(socket: &TcpStream) {
         // A kernel without it refuses, and `status` says so.
         _ = SockRef::from(socket).set_tcp_congestion(b"bbr");
     }
-}
-
-/// Every ten seconds, BBR cuts a connection to four packets a round trip for 200 ms, to empty its queue and measure the path.
-/// Starting it afresh puts that off, and keeps the window. That is done only where there is no queue to empty, and no loss
-/// under repair, after which it would forget the window. Returns whether it was done.
-pub(crate) fn restart_bbr(socket: &TcpStream) -> io::Result<bool> {
-    let info = tcp_info(socket)?;
-    if info.tcpi_notsent_bytes > 0 || info.tcpi_ca_state != 0 {
-        return Ok(false);
-    }
-    let socket = SockRef::from(socket);
-    let name = socket.tcp_congestion()?;
-    // Choosing the present one does nothing. Every kernel allows Reno.
-    socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(&name)).map(|()| true)
 }
 
 /// Linux sizes a receiver's window by what its program has lately read. A burst then waits for it to grow, which it hardly
@@ -161,22 +145,6 @@ mod tests {
         tolerate_loss(&near);
         let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control").unwrap();
         assert!(tolerates_loss(&near) || !allowed.split_whitespace().any(|name| name == "bbr"));
-    }
-
-    #[test]
-    fn bbr_is_restarted_with_its_window_and_only_while_nothing_waits() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        tolerate_loss(&near);
-        let (_far, name) = (listener.accept().unwrap(), SockRef::from(&near).tcp_congestion().unwrap());
-        let window = tcp_info(&near).tcpi_snd_cwnd;
-        assert!(restart_bbr(&near).unwrap());
-        assert_eq!(
-            (SockRef::from(&near).tcp_congestion().unwrap(), tcp_info(&near).tcpi_snd_cwnd),
-            (name, window)
-        );
-        while near.write(&[0; 1 << 16]).is_ok() {}
-        assert!(!restart_bbr(&near).unwrap());
     }
 
     #[test]

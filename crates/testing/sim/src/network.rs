@@ -235,8 +235,7 @@ impl Network {
         for ((queue, connection), carried) in queues.iter_mut().zip(connections).zip(carried) {
             queue.measure(now_us, carried.queued_bytes(), carried.acked_bytes, connection.window_bytes());
             queue.delay_us = connection.delay_us;
-            (queue.sent_packets, queue.lost_packets) =
-                (connection.counts.sent_packets, connection.counts.lost_packets);
+            queue.sent_packets = connection.counts.sent_packets;
         }
         Some(*queues)
     }

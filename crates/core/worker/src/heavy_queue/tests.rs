@@ -26,6 +26,8 @@ struct Venue {
     unsteady_us: Micros,
     /// For the first second, so much is offered instead.
     calm: Option<u64>,
+    /// From that time on, every route is so much longer. The kernel goes on comparing round trips with the old ones.
+    longer: (Micros, Micros),
 }
 
 const QUICK: Venue = Venue {
@@ -37,6 +39,7 @@ const QUICK: Venue = Venue {
     has_stale_windows: false,
     unsteady_us: 0,
     calm: None,
+    longer: (0, 0),
 };
 
 #[derive(Debug, Default)]
@@ -50,19 +53,53 @@ struct Run {
     waited_us: [Micros; CAUSES.len()],
 }
 
+/// One link. For each batch: when it is acknowledged, how much later that is than the shortest round trip, and the bytes so far.
+#[derive(Default)]
+struct Link {
+    free_us: Micros,
+    batches: Vec<(Micros, Micros, u64)>,
+    /// The first two for a light batch in each turn, until it is acknowledged.
+    light: VecDeque<(Micros, Micros)>,
+    queues: [SendQueue; 2],
+}
+
+impl Link {
+    fn read(&mut self, now_us: Micros, window_bytes: u64, unsteady_us: Micros) -> [SendQueue; 2] {
+        let [urgent, bulk] = &mut self.queues;
+        while let Some((_, delay_us)) = self.light.pop_front_if(|it| it.0 <= now_us) {
+            urgent.delay_us = (7 * urgent.delay_us + delay_us) / 8;
+            urgent.sent_packets += 1;
+        }
+        // An acknowledgement tells of the queue that its packet met.
+        let &(_, delay_us, acked_bytes) =
+            self.batches.iter().rfind(|it| it.0 <= now_us).unwrap_or(&(0, 0, 0));
+        bulk.measure(
+            now_us,
+            self.batches.last().map_or(0, |it| it.2) - acked_bytes,
+            acked_bytes,
+            window_bytes,
+        );
+        bulk.delay_us = delay_us;
+        self.queues.map(|mut it| {
+            it.delay_us += unsteady_us;
+            it
+        })
+    }
+}
+
 /// Plays two seconds.
 fn play(venue: Venue) -> Run {
-    // Every link below has that round trip. `near_links` has the tests of those that are shorter.
-    let round_trips_us = vec![vec![ROUND_TRIP_US; 3]; 3];
+    let round_trips_us =
+        (0..3).map(|a| (0..3).map(|b| if a == b { 0 } else { ROUND_TRIP_US }).collect()).collect();
     let layout = Layout { shards: 1, regions: [0, 0, 0, 1, 1, 2, 2], round_trips_us, pace_us: PACE_US };
-    let (mut queue, timers, mut run) =
-        (HeavyQueue::new(LANE.replica, &layout), Timers::of(&layout), Run::default());
-    let (mut links_free_us, mut disks_free_us, mut left_bytes) = ([0; 6], 0, 0);
+    let (mut queue, mut run) = (HeavyQueue::new(LANE.replica, &layout), Run::default());
+    let (mut links, mut disks_free_us, mut left_bytes) = (<[Link; 6]>::default(), 0, 0);
+    let longer_us = |now_us| if now_us >= venue.longer.0 { venue.longer.1 } else { 0 };
+    let shortest_us = |peer: usize| layout.round_trip_us(LANE.replica, ReplicaId(peer as u8 + 1));
     // For each batch that has left: when each replica's receipt comes.
     let mut receipts_us = Vec::<[Micros; REPLICAS]>::new();
-    // For each batch and link: when it had entered the link, and how long it had waited for that.
-    let mut waits_us = Vec::<[(Micros, Micros); 6]>::new();
-    for (seq, now_us) in (1..).zip((PACE_US..2_000_000).step_by(PACE_US as usize)) {
+    let mut seq = 1;
+    for now_us in (PACE_US..2_000_000).step_by(PACE_US as usize) {
         let held =
             std::array::from_fn(|replica| receipts_us.partition_point(|it| it[replica] <= now_us) as u64);
         let listed = LaneProgress {
@@ -73,48 +110,47 @@ fn play(venue: Venue) -> Run {
             proposed: 0,
             held,
         };
+        // The primary learns of a longer route from its first echo.
+        let timers = Timers::new(
+            PACE_US,
+            ROUND_TRIP_US + longer_us(now_us.saturating_sub(ROUND_TRIP_US + venue.longer.1)),
+        );
         queue.follow(now_us, &listed, held[0], &timers);
         let offered = venue.calm.filter(|_| now_us < 1_000_000).unwrap_or(venue.offered);
         let bytes = offered * PACE_US;
         let batch =
             Batch::new(LANE, 0, Tip { seq: seq - 1, digest: 0 }, None, vec![0; bytes as usize].into());
-        queue.push(now_us, PackedBatch(batch), 0);
+        if bytes > 0 {
+            queue.push(now_us, PackedBatch(batch), 0);
+            seq += 1;
+        }
+        for (peer, link) in links.iter_mut().enumerate() {
+            let delay_us = link.free_us.saturating_sub(now_us) + longer_us(now_us);
+            link.light.push_back((now_us + shortest_us(peer) + delay_us, delay_us));
+        }
         loop {
-            let links = std::array::from_fn(|replica| {
+            let readings = std::array::from_fn(|replica| {
                 let peer = replica.checked_sub(1)?;
-                let (mut link, rate) = (SendQueue::default(), venue.links[peer]);
-                let queued_bytes = (links_free_us[peer] + ROUND_TRIP_US).saturating_sub(now_us) * rate;
-                link.measure(now_us, queued_bytes, 0, rate * ROUND_TRIP_US);
-                let mut urgent = SendQueue::default();
-                if venue.has_stale_windows {
-                    link.measure(
-                        now_us,
-                        queued_bytes,
-                        u64::saturating_sub(left_bytes, queued_bytes),
-                        FAST * ROUND_TRIP_US,
-                    );
-                    // An acknowledgement tells of the queue that its packet met.
-                    let newest = waits_us.iter().rev().find(|it| it[peer].0 + ROUND_TRIP_US <= now_us);
-                    link.delay_us = newest.map_or(0, |it| it[peer].1)
-                        + (now_us / 30_000).pow(2) % 7 * venue.unsteady_us / 4;
-                    urgent.delay_us = link.delay_us;
-                }
-                Some([urgent, link])
+                let rate = if venue.has_stale_windows { FAST } else { venue.links[peer] };
+                let unsteady_us = (now_us / 30_000).pow(2) % 7 * venue.unsteady_us / 4;
+                Some(links[peer].read(now_us, rate * ROUND_TRIP_US, unsteady_us))
             });
-            let Some((batch, _)) = queue.pop(now_us, &links) else { break };
+            let Some((batch, _)) = queue.pop(now_us, &readings) else { break };
             let bytes = batch.0.body.len() as u64;
             left_bytes += bytes;
             disks_free_us = disks_free_us.max(now_us) + bytes / venue.disks;
-            waits_us.push(links_free_us.map(|free_us| (free_us.max(now_us), free_us.saturating_sub(now_us))));
             let mut receipts = [disks_free_us; REPLICAS];
-            for (peer, free_us) in links_free_us.iter_mut().enumerate() {
-                *free_us = now_us.max(*free_us) + bytes / venue.links[peer];
-                receipts[peer + 1] = disks_free_us.max(*free_us) + ROUND_TRIP_US + venue.late_us;
+            for (peer, link) in links.iter_mut().enumerate() {
+                let delay_us = link.free_us.saturating_sub(now_us) + longer_us(now_us);
+                link.free_us = now_us.max(link.free_us) + bytes / venue.links[peer];
+                let round_trip_us = shortest_us(peer) + longer_us(now_us);
+                link.batches.push((link.free_us + round_trip_us, delay_us, left_bytes));
+                receipts[peer + 1] = disks_free_us.max(link.free_us) + round_trip_us + venue.late_us;
             }
             receipts_us.push(receipts.map(|at_us| at_us + if now_us > 100_000 { venue.sync_us } else { 0 }));
             if now_us >= 1_000_000 {
                 run.rate += bytes as f64 / 1e6;
-                run.links_us = links_free_us.iter().fold(run.links_us, |most, it| most.max(it - now_us));
+                run.links_us = links.iter().fold(run.links_us, |most, it| most.max(it.free_us - now_us));
                 run.disks_us = run.disks_us.max(disks_free_us - now_us);
             }
         }
@@ -150,6 +186,39 @@ fn round_trips_that_wander_under_a_calm_load_do_not_slow_the_burst_that_follows(
     assert_eq!(play(Venue { unsteady_us: 35_000, ..venue }).most_held_bytes, 0);
     let run = play(Venue { unsteady_us: 70_000, ..venue });
     assert!(run.rate > 6.0, "{run:?}");
+}
+
+fn assert_held_for_two_round_trips_at_most(at_us: Micros, by_us: Micros, calm: u64) {
+    let run = play(Venue { calm: Some(calm), longer: (at_us, by_us), has_stale_windows: true, ..QUICK });
+    let most_bytes = QUICK.offered * (2 * (ROUND_TRIP_US + by_us) + 60_000);
+    assert!(
+        run.rate > 4.9 && run.most_held_bytes < most_bytes,
+        "held up by {by_us} at {at_us}, {calm}: {run:?}"
+    );
+}
+
+/// To a worker, somebody else's queue looks the same as a longer route. The burst begins after a second.
+#[test]
+fn a_route_that_grows_before_or_in_a_burst_hardly_holds_it_up() {
+    for calm in [0, 2] {
+        for by_us in [5_000, 8_000, 15_000, 24_000, 40_000, 100_000, 300_000] {
+            [100_000, 1_200_000]
+                .into_iter()
+                .for_each(|at_us| assert_held_for_two_round_trips_at_most(at_us, by_us, calm));
+        }
+        for by_us in [40_000, 100_000, 300_000] {
+            [900_000, 1_000_000]
+                .into_iter()
+                .for_each(|at_us| assert_held_for_two_round_trips_at_most(at_us, by_us, calm));
+        }
+    }
+}
+
+/// A narrow port shows the same delay at the same moment (`journal/whose-delay.md`).
+#[test]
+#[should_panic(expected = "held up")]
+fn known_issue_near_links_that_slow_down_a_little_as_a_burst_begins_hardly_hold_it_up() {
+    assert_held_for_two_round_trips_at_most(1_000_000, 15_000, 0);
 }
 
 #[test]
@@ -193,8 +262,8 @@ fn a_queue_that_lacks_a_quorum_is_no_backlog() {
 fn the_time_that_batches_wait_is_counted_by_its_cause() {
     for (venue, cause) in [
         (Venue { disks: 2, ..QUICK }, Cause::Certificates),
-        (Venue { links: [2; 6], ..QUICK }, Cause::Sockets),
-        (Venue { links: [2; 6], has_stale_windows: true, ..QUICK }, Cause::RoundTrips),
+        (Venue { links: [FAST, FAST, 2, 2, 2, 2], ..QUICK }, Cause::Sockets),
+        (Venue { links: [2; 6], has_stale_windows: true, ..QUICK }, Cause::Port),
     ] {
         let run = play(venue);
         assert!(run.waited_us[cause as usize] > 1_700_000, "{run:?}");

@@ -44,7 +44,8 @@ struct SlowDisks {
 }
 
 pub struct Window {
-    /// As measured before the heavy batches began. A later figure would grow with the queue that it is to bound.
+    /// It follows the primary's round trips, so a longer route gets a larger window. But those include syncs, so it stands
+    /// still while heavy batches may be slowing the disks. It would grow with the queue that it is to bound.
     round_us: Micros,
     uncertified: VecDeque<Flying>,
     left_bytes: u64,
@@ -134,7 +135,8 @@ impl Window {
             self.round_bytes = (batch.left_bytes - batch.certified_bytes) * round_us / took_us;
             (self.certified_bytes, self.certified_us) = (batch.left_bytes, now_us);
         }
-        if self.uncertified.is_empty() && now_us > self.certified_us + IDLE_US {
+        let is_idle = self.uncertified.is_empty() && now_us > self.certified_us + IDLE_US;
+        if is_idle || self.slow_disks.is_none() && self.overdue_part.0 < SLOW_PART {
             self.round_us = timers.certificate_us;
         }
     }

@@ -47,6 +47,19 @@ fn copies_follow_the_loss_until_it_looks_like_a_full_link_or_port() {
     }
 }
 
+/// A limit on the rate drops packets only while there are copies (`journal/bugs/links/copies-keep-their-own-loss-going.md`).
+#[test]
+#[should_panic(expected = "they go on")]
+fn known_issue_copies_that_cause_their_own_loss_stop() {
+    let mut node = Node::default();
+    let (mut copies, mut last_copy_ms) = (node.run(200, [10; 3]), 0);
+    for ms in (0..50_000).step_by(10) {
+        copies = node.run(10, [if copies == [0; 3] { 0 } else { 60 }; 3]);
+        last_copy_ms = if copies == [0; 3] { last_copy_ms } else { ms };
+    }
+    assert!(last_copy_ms < 20_000, "they go on");
+}
+
 #[test]
 fn one_lost_packet_is_remembered_for_five_seconds_unless_it_was_only_late() {
     let mut node = Node::default();
@@ -76,6 +89,19 @@ fn a_link_with_a_queue_gets_no_copies_and_losses_meanwhile_bring_none() {
     node.counts[0].queue_us = 0;
     node.queues[2].measure(node.now_us, 150_000, 0, 15_000);
     assert_eq!(node.run(1_000, [10, 10, 0]), [1, 1, 0]);
+}
+
+#[test]
+fn a_longer_route_gets_its_copies_back_and_a_queue_that_comes_and_goes_does_not() {
+    for (ebb_us, copies) in [(40_000, [1; 3]), (10_000, [0; 3])] {
+        let mut node = Node::default();
+        node.run(2_000, [0; 3]);
+        for (span_ms, queue_us) in [[(100, ebb_us), (900, 40_000)]; 6].concat() {
+            node.counts.iter_mut().for_each(|it| it.queue_us = queue_us);
+            node.run(span_ms, [10; 3]);
+        }
+        assert_eq!(node.run(2, [10; 3]), copies);
+    }
 }
 
 #[test]

@@ -32,6 +32,7 @@ fn drain(host: Host) -> (Micros, Micros) {
         let mut links = std::array::from_fn(|link| Some([*queues.get(link)?; 2]));
         near.watch(now_us, &links);
         while near.have_room(now_us, &links) {
+            near.note_left(BATCH_BYTES);
             let mut acks = [(0, 0); 6];
             // The neighbour's copy goes first, and so meets the shortest queue.
             for link in (0..6).rev() {
