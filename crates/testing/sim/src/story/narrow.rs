@@ -455,3 +455,48 @@ fn the_archives_first_write_in_a_flood_on_slow_disks_is_no_collapse() {
 fn a_lasting_flood_on_slow_disks_is_no_collapse() {
     Conditions { disk_bytes_per_s: Some(30_000_000), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
 }
+
+/// More seeds of the floods, whose figures vary the most from seed to seed.
+macro_rules! more_seeds {
+    ($($name:ident: $conditions:expr, $seed:literal;)*) => {$(
+        #[test]
+        fn $name() {
+            Conditions { seed: $seed, ..$conditions }.assert_no_collapse();
+        }
+    )*};
+}
+
+const FLOOD: Conditions = Conditions { burst_ms: 3_000, ..CLEAN };
+const ON_SLOW_DISKS: Conditions = Conditions { disk_bytes_per_s: Some(30_000_000), ..FLOOD };
+const WITH_RENO: Conditions = Conditions { loss_percent: 1.0, congestion: Congestion::Reno, ..FLOOD };
+const ON_100_MBIT: Conditions = Conditions { link_bytes_per_s: Some(100 * MBIT), ..FLOOD };
+
+more_seeds! {
+    a_lasting_flood_on_slow_disks_with_seed_2: ON_SLOW_DISKS, 2;
+    a_lasting_flood_on_slow_disks_with_seed_3: ON_SLOW_DISKS, 3;
+    a_lasting_flood_on_slow_disks_with_seed_4: ON_SLOW_DISKS, 4;
+    a_lasting_flood_with_reno_with_seed_1: WITH_RENO, 1;
+    a_lasting_flood_with_reno_with_seed_2: WITH_RENO, 2;
+    a_lasting_flood_with_reno_with_seed_3: WITH_RENO, 3;
+    a_lasting_flood_with_reno_with_seed_4: WITH_RENO, 4;
+    a_lasting_flood_with_reno_with_seed_5: WITH_RENO, 5;
+    a_lasting_flood_on_links_of_100_mbit_with_seed_1: ON_100_MBIT, 1;
+    a_lasting_flood_on_links_of_100_mbit_with_seed_2: ON_100_MBIT, 2;
+}
+
+/// Such a seed is expected to break the limits of `assert_no_collapse`, but any change of timing may let it keep them. So it
+/// may end either way, while the venue must stay safe, recover, and be no slower than it is known to be.
+fn assert_no_worse_than_known(conditions: Conditions) {
+    let run = Conditions { is_served: false, ..conditions }.play();
+    assert!(run.p99s_us.iter().all(|&it| it < 800 * MS) && run.p99s_us[3] < 150 * MS, "it has got worse");
+}
+
+#[test]
+fn known_issue_a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_with_seed_1() {
+    assert_no_worse_than_known(Conditions { seed: 1, leader_dies: true, ..ON_100_MBIT });
+}
+
+#[test]
+fn known_issue_a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_with_seed_2() {
+    assert_no_worse_than_known(Conditions { seed: 2, leader_dies: true, ..ON_100_MBIT });
+}
