@@ -9,7 +9,6 @@ use tidewater_config::{ClusterFile, Folder, HostFiles, NamedEpoch, tls};
 use tidewater_types::release::Release;
 use tidewater_types::{Epoch, GatewayId, NodeId, ReplicaId};
 
-use crate::calm::OUTLAST_STALLS;
 use crate::deployment::{Deployment, host, in_replicas};
 use crate::last_release::binary_of;
 use crate::support::{Running, all_agree, await_status, command, room_for_a_venue, succeed};
@@ -22,7 +21,7 @@ pub const UNFINISHED: i32 = 3;
 
 fn expect(dir: &Path, flags: &str, code: i32, words: &[&str]) {
     let Output { status, stdout, stderr } =
-        command(dir, format!("apply hosts.toml {flags}").trim()).envs([OUTLAST_STALLS]).output().unwrap();
+        command(dir, format!("apply hosts.toml {flags}").trim()).output().unwrap();
     let said = String::from_utf8([stdout, stderr].concat()).unwrap();
     assert!(
         status.code() == Some(code) && words.iter().all(|it| said.contains(it)),

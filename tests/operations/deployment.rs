@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::NodeId;
 
-use crate::support::{Running, all_agree, await_status, command, get, succeed, succeed_patiently};
+use crate::support::{Running, all_agree, await_status, command, get, succeed};
 
 pub struct Deployment {
     pub nodes: BTreeMap<NodeId, Running>,
@@ -112,12 +112,12 @@ impl Deployment {
     }
 
     pub fn set_capacity(&self, capacity: u32) {
-        succeed_patiently(self.dir.path(), &format!("operator capacity {capacity}"));
+        succeed(self.dir.path(), &format!("operator capacity {capacity}"));
     }
 
     pub fn capacity(&self) -> Value {
         let policy: Value =
-            serde_json::from_str(&succeed_patiently(self.dir.path(), "policy --as operator --json")).unwrap();
+            serde_json::from_str(&succeed(self.dir.path(), "policy --as operator --json")).unwrap();
         policy["policy"]["capacity"].clone()
     }
 

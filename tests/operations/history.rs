@@ -40,7 +40,7 @@ impl Deployment {
     }
 
     pub fn deposit(&self, amount: u32) {
-        succeed_patiently(
+        succeed(
             self.dir.path(),
             &format!("operator deposit 0 {amount} --reference {}", tidewater_types::client::fresh_key()),
         );
@@ -49,8 +49,7 @@ impl Deployment {
     /// Ann's balance, and the height that it is of.
     pub fn account(&self) -> (String, Height) {
         let answer: Value =
-            serde_json::from_str(&succeed_patiently(self.dir.path(), "account --as ann --account 0 --json"))
-                .unwrap();
+            serde_json::from_str(&succeed(self.dir.path(), "account --as ann --account 0 --json")).unwrap();
         let view = answer.get("account").unwrap_or(&answer);
         (view["balance"].as_str().unwrap().to_owned(), Height(view["height"].as_u64().unwrap()))
     }

@@ -86,7 +86,9 @@ export class Screen {
    * sends nothing, so a trader presses once it is.
    */
   async pressWhileLive(press: () => Promise<void>): Promise<void> {
+    let presses = 0;
     do {
+      expect(++presses, "presses of a page that looked live").toBeLessThanOrEqual(3);
       await expect(this.submitButton).toBeEnabled();
       await press();
     } while ((await this.ticket.innerText()).includes("The page is not live, so it places no order."));

@@ -2,7 +2,7 @@
 //! have all that it has.
 //!
 //! It runs in the primary's place, and greets as [`Plan::comparing`]. Primaries of the planned epoch link to it, and no survivor
-//! forces the start while one is linked. It sends nothing. The survivors' greetings say which epoch their data is of, and their
+//! forces the start until it has greeted with no data. It sends nothing. The survivors' greetings say which epoch their data is of, and their
 //! vertices how far their chains and batches reach.
 
 use std::io;

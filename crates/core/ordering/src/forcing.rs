@@ -6,7 +6,7 @@
 //! 1. Each survivor is *held*: it says and takes nothing until every other has greeted it with data of the same epoch. So no
 //!    chain spreads from a history that the operator did not mean, and the start leaves no survivor out.
 //! 2. A survivor with the best chain is elected by any four, and its first anchor seals a block in the planned epoch. That uses
-//!    the operator's word up. None is elected while a lost replica in reach is [comparing](crate::Comparison) its data with theirs.
+//!    the operator's word up. None is elected while a lost replica is [comparing](crate::Comparison) its data with theirs.
 //! 3. If that term fails before four have caught up, the epoch may hold commits, and an empty replica may be one that has lost
 //!    them. So the next needs four that have forgotten nothing. Failing those, the operator plans another epoch.
 
@@ -93,11 +93,12 @@ pub(crate) fn may_force(ballots: &[Option<Ballot>], view: &View) -> bool {
     is_first_try(view) && comparing(view).next().is_none() || is_interrupted(view) && sound.count() >= QUORUM
 }
 
-/// The replicas in reach that are named as lost, and may have more than the survivors.
+/// The replicas that are named as lost, and may have more than the survivors. One that has greeted with its data is waited for
+/// even while it is out of reach, since its restart is no decision to give that data up.
 fn comparing(view: &View) -> impl Iterator<Item = ReplicaId> {
     let has_not_entered =
         |it: &ReplicaId| view.forcing.sources[it.index()] > Some(view.history.lineage.epoch);
-    ReplicaId::all().filter(has_not_entered).filter(|&it| view.peers.is_linked(it))
+    ReplicaId::all().filter(has_not_entered)
 }
 
 /// Whether every replica has spoken whose data the start must not leave out.
@@ -123,7 +124,8 @@ pub(crate) fn complaint(now_us: Micros, view: &View) -> Option<String> {
         return None;
     } else if let Some(other) = comparing(view).next() {
         return Some(format!(
-            "{}, which is named as lost and has data. It says what it waits for",
+            "{}, which is named as lost and has data. It says what it waits for. If its machine is gone for good, restart \
+             every other primary",
             NodeId::Primary(other)
         ));
     }

@@ -5,7 +5,7 @@ mod cancels;
 mod groups;
 mod triggers;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -63,6 +63,8 @@ pub struct Trader<'a> {
     open: Labelled,
     /// Read again once one of those has found its order gone.
     open_after: OnceCell<Option<Labelled>>,
+    /// The cloids that the request's modifies give their new orders.
+    new_cloids: HashSet<Label>,
     foreign: Foreign<'a>,
     queries: Semaphore,
     /// A modify places its new order even if the old one is gone.
@@ -101,6 +103,7 @@ impl<'a> Trader<'a> {
             coins,
             open,
             open_after,
+            new_cloids: HashSet::new(),
             foreign: Foreign::of(account),
             queries: Semaphore::new(QUERIES_AT_ONCE),
             always_places: false,
@@ -114,6 +117,7 @@ impl<'a> Trader<'a> {
     ) -> Result<Self> {
         let orders: Vec<_> = modifies.iter().map(|it| &it.order).collect();
         let mut trader = Self::to_place(signed, account, orders).await?;
+        trader.new_cloids.extend(modifies.iter().filter_map(|it| Some(it.order.cloid?.0)));
         if modifies.iter().any(|it| matches!(it.oid, OrderName::Cloid(_))) {
             Box::pin(account.confirm()).await?;
             trader.open = Box::pin(labelled(account)).await?;

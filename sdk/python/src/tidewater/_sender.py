@@ -81,7 +81,7 @@ class Sender(Reader):
         for count, (action, key) in enumerate(zip(actions, keys, strict=False), 1):
             try:
                 in_flight.append(await self._start(action, key, call))
-            except (TypeError, ValueError) as error:
+            except (AttributeError, TypeError, ValueError) as error:
                 # Raising it would lose the fates of those that have been sent.
                 fate: asyncio.Future[Outcome | Failure] = asyncio.Future()
                 in_flight.append(Pending(key, fate))

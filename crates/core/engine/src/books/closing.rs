@@ -3,7 +3,7 @@
 //! Each try is a reduce-only order at the market, which has no name and pays the taker's fee. It waits for all that a stop waits
 //! for, and what it leaves is tried again after the same pauses.
 //!
-//! A position has one closing for each agent that has caused one, and one for requests. So ending or changing one leaves the
+//! A position has one closing for each agent that has caused one, and one for each sender of requests. So ending or changing one leaves the
 //! others. What any of them fills counts for all.
 
 use std::collections::BTreeSet;
@@ -27,6 +27,8 @@ struct Closing {
     account: AccountId,
     market: MarketId,
     agent: Option<SenderId>,
+    /// The agent is a supervisor that asked for it.
+    is_request: bool,
     /// That of the account's owner. Holders take turns, so that none can put off the others' closings.
     holder: HolderId,
     side: Side,
@@ -140,6 +142,7 @@ impl Trading<'_> {
     ) {
         let owner = self.accounts.owner(account).expect("the account was checked");
         let holder = self.access.senders().holder(owner).expect("an owner is a sender");
+        let is_request = agent.is_some_and(|it| self.access.supervises(it, account));
         for &(market, held) in positions {
             let (side, lots) = (if held > 0 { Side::Sell } else { Side::Buy }, held.unsigned_abs());
             let earlier = self.books.closings.table.by_id((account, market, agent)).filter(|it| it.lots > 0);
@@ -152,6 +155,7 @@ impl Trading<'_> {
                 account,
                 market,
                 agent,
+                is_request,
                 holder,
                 side,
                 lots,
@@ -221,6 +225,7 @@ impl Trading<'_> {
             self.books.closings.put(Closing { lots: left, due, misses: misses.saturating_add(1), ..closing });
         }
         if filled > 0 || left == 0 {
+            let agent = agent.filter(|_| !closing.is_request);
             self.block.record(&Record::Closed(Delimited(Closed { account, market, agent, filled, left })));
         }
     }

@@ -42,7 +42,9 @@ impl Engine {
         let positions =
             self.accounts.lots_in(account, |it| markets.is_empty() || markets.binary_search(&it).is_ok());
         self.block.meter.steps += positions.len();
-        self.trading().begin_closing((account, None), &positions, slippage);
+        // A supervisor's closing is apart from the owner's, whose slippage it could otherwise have for more lots.
+        let supervisor = self.access.supervises(sender, account).then_some(sender);
+        self.trading().begin_closing((account, supervisor), &positions, slippage);
         Ok(())
     }
 

@@ -33,7 +33,7 @@ impl Engine {
                 orders += 1;
             } else if name.sender == message.sender && !self.has_sent_order(name.sender, name.key) {
                 // A replace names its order by a key alone, so an owner's chain may begin with an agent's order.
-                match self.cancel_as_owner(message, name.key, Removal::Cancelled) {
+                match self.cancel_absent(message, name.key, Removal::Cancelled) {
                     Ok(order) => orders += u32::from(order.is_some()),
                     Err(why) => is_ambiguous |= why == Rejection::Ambiguous,
                 }

@@ -8,6 +8,7 @@ use tidewater_types::{AccountId, Effect, Key, PublicKey, Rejection, SenderId};
 
 use crate::Engine;
 use crate::access::{Access, GrantTerms, Role};
+use crate::books::Slippage;
 use crate::scope::Scope;
 
 impl Engine {
@@ -98,8 +99,15 @@ impl Engine {
         terms.markets.shrink_to_fit();
         let left_out = self.trading().left_out(account, agent, &terms);
         let has_expired = self.access.grants().is_overdue(account, agent);
-        let loss =
-            budget.loss.map(|limit| (limit, self.accounts.equity(&self.markets, account), self.clock.now()));
+        let was_frozen = self
+            .access
+            .grants()
+            .losses()
+            .get(account, agent)
+            .is_some_and(|it| it.limit.on_breach != OnBreach::Close);
+        // A retired key never trades again, so its limit could only have others' positions closed.
+        let loss = budget.loss.filter(|_| !self.access.registry().is_retired(agent));
+        let loss = loss.map(|limit| (limit, self.accounts.equity(&self.markets, account), self.clock.now()));
         self.change_role((account, agent), |access| {
             access.grant(sender, (account, agent), key, terms, loss)
         })?;
@@ -108,6 +116,12 @@ impl Engine {
         {
             let slippage_bps = (limit.on_breach == OnBreach::Close).then_some(limit.max_slippage_bps);
             self.block.meter.steps += self.books.revise_closings(account, agent, slippage_bps);
+            if let Some(bps) = slippage_bps.filter(|_| was_frozen) {
+                let terms = self.access.grants().terms(account, agent).expect("it has just been granted");
+                let positions = self.accounts.lots_in(account, |market| terms.covers(market));
+                self.block.meter.steps += positions.len();
+                self.trading().begin_closing((account, Some(agent)), &positions, Slippage::Exactly(bps));
+            }
         }
         if has_expired {
             self.trading().sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);

@@ -221,3 +221,22 @@ async fn the_replace_that_missed_is_shown_as_no_order() {
         assert_eq!(follower.orders(Height(5), START, &[ran]).await.unwrap().is_some(), is_shown);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_that_misses_does_not_cancel_the_cloid_that_another_of_its_batch_takes() {
+    let second = BTreeMap::from([(key_of(5).unwrap(), Some(cloid(2).0))]);
+    let rig = Rig::new(Venue { open: second, ..Venue::default() }).await;
+    let modifies = [(1, 3), (2, 1)].map(|(old, new)| {
+        let order =
+            json!({ "a": 0, "b": true, "p": "1", "s": "1", "r": false, "t": { "limit": { "tif": "Alo" } } });
+        let order =
+            crate::actions::Order { cloid: Some(cloid(new)), ..serde_json::from_value(order).unwrap() };
+        Modify { oid: OrderName::Cloid(cloid(old)), order }
+    });
+    let signed = signed(&rig.account.link.channel, None);
+    let trader = Trader::to_modify(&signed, &rig.account, &modifies).await.unwrap().always_placing(true);
+    for (item, modify) in modifies.iter().enumerate() {
+        assert!(trader.modify(item, modify).await.is_ok());
+    }
+    assert_eq!(rig.open_cloids().len(), 2);
+}

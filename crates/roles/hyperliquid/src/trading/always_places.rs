@@ -9,7 +9,7 @@ use super::cancels::own_key;
 use super::triggers::Ties;
 use super::{Status, Trader, has_companion};
 use crate::actions;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::names::{Cloid, OrderName};
 
 impl Trader<'_> {
@@ -22,7 +22,11 @@ impl Trader<'_> {
     ) -> Result<Status> {
         // A cloid is all by which its client could cancel the new order, so that inherits it, as a replacement does.
         let cloid = match asked.cloid {
-            None => self.cloid_of(old, missed).await?,
+            // An earlier copy may have placed it.
+            None => self
+                .cloid_of(old, missed)
+                .await
+                .map_err(|why| if why.is_in_doubt() { why } else { Failure::in_doubt() })?,
             given => given,
         };
         let named = actions::Order { cloid, ..asked.clone() };
@@ -32,6 +36,7 @@ impl Trader<'_> {
         // Another modify may have passed the cloid on since it was read. An order that repeats it is rejected for that.
         if let OrderName::Cloid(Cloid(label)) = old
             && sent.cloid.is_none_or(|it| it.0 != label)
+            && !self.new_cloids.contains(&label)
             && !has_companion(&self.open, label)
             && let Err(failure) = self.signed.other(item, Action::CancelLabelled(Box::new(label))).await
             // Or else the request can no longer run, and its order is only looked up.

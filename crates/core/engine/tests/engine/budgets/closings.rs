@@ -122,6 +122,9 @@ fn a_retired_keys_loss_limit_closes_nothing() {
     desk.by_owner(Action::RetireKey { agent: desk.agent });
     desk.venue.trade(A, desk.owner, desk.maker, 100);
     assert_eq!((breaches(&desk.mark(9_800, true)), desk.held()), (vec![], 100));
+    // Nor does a renewal of its grant bring the limit back.
+    desk.grant(Delegation { budget: loss_limit(), ..desk.plain() });
+    assert_eq!((breaches(&desk.mark(9_600, true)), desk.held()), (vec![], 100));
 }
 
 #[test]
@@ -159,4 +162,27 @@ fn an_order_from_before_a_total_is_held_to_it_with_the_other_markets_positions()
     desk.grant(Delegation { budget, ..desk.plain() });
     desk.venue.run(desk.maker.0, Action::Place(order(desk.maker.1, Side::Sell, 4_000, 10_000)));
     assert_eq!((desk.held(), open_orders(&desk.venue, desk.owner.1)), (30, vec![]));
+}
+
+#[test]
+fn a_grant_that_goes_from_freeze_to_close_begins_the_closing() {
+    let mut desk = Desk::breached();
+    for on_breach in [OnBreach::Freeze, OnBreach::Close] {
+        let loss = Some(LossLimit { on_breach, ..LossLimit::new(Money(LIMIT)) });
+        desk.grant(Delegation { budget: Budget { loss, ..loss_limit() }, ..desk.plain() });
+    }
+    assert_eq!(desk.held_after_bid(9_800), 0);
+}
+
+#[test]
+fn a_supervisors_close_does_not_get_the_owners_slippage() {
+    let mut desk = Desk::new(Budget::default());
+    let supervisor = desk.venue.onboard();
+    desk.venue.seal();
+    desk.by_owner(Supervisor { account: desk.owner.1, agent: supervisor });
+    desk.buy(A, 1);
+    desk.by_owner(desk.closure(900));
+    desk.buy(A, 100);
+    assert_eq!(desk.venue.run(supervisor, desk.closure(100).into()), Effect::Done);
+    assert_eq!(desk.held_after_bid(9_200), 100);
 }

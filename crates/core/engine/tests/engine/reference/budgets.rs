@@ -32,6 +32,7 @@ struct Day {
 
 #[derive(Clone, Copy)]
 struct Closing {
+    is_request: bool,
     /// What is left, negative if short.
     size: i128,
     slippage_bps: u16,
@@ -83,6 +84,8 @@ impl Exchange {
     /// Call as a grant succeeds, while the one before it is still there.
     pub fn set_budget(&mut self, it: &Delegation) {
         let pair = (it.account, it.agent);
+        let was_frozen =
+            self.day(pair).is_some_and(|day| day.breach.is_some() && day.limit.on_breach != OnBreach::Close);
         let day = it.budget.loss.map(|limit| match self.day(pair) {
             Some(day) => Day { limit, ..day.clone() },
             None => self.new_day(it.account, limit),
@@ -93,6 +96,10 @@ impl Exchange {
                 closing.slippage_bps = if is_its { limit.max_slippage_bps } else { closing.slippage_bps };
                 !is_its || limit.on_breach == OnBreach::Close
             });
+        }
+        if let Some(limit) = it.budget.loss.filter(|limit| was_frozen && limit.on_breach == OnBreach::Close) {
+            let markets = if it.markets.is_empty() { self.market_ids() } else { it.markets.clone() };
+            self.begin_closing(it.account, Some(it.agent), &markets, (limit.max_slippage_bps, true));
         }
         self.budgets.days.remove(&pair);
         self.budgets.days.extend(day.map(|day| (pair, day)));
@@ -190,7 +197,16 @@ impl Exchange {
                 let cause = (account, market, agent);
                 let earlier = self.budgets.closings.get(&cause).filter(|it| it.size != 0 && !may_narrow);
                 let slippage_bps = slippage_bps.max(earlier.map_or(0, |it| it.slippage_bps));
-                self.budgets.closings.insert(cause, Closing { size, slippage_bps, due: 0, misses: 0 });
+                self.budgets.closings.insert(
+                    cause,
+                    Closing {
+                        is_request: agent.is_some_and(|it| self.supervises(account, it)),
+                        size,
+                        slippage_bps,
+                        due: 0,
+                        misses: 0,
+                    },
+                );
             }
         }
     }
@@ -257,6 +273,7 @@ impl Exchange {
             self.budgets.closings.insert(position, Closing { size, due, misses: misses + 1, ..closing });
         }
         if filled > 0 || size == 0 {
+            let agent = agent.filter(|_| !closing.is_request);
             let closed =
                 Closed { account, market, agent, filled: filled as u64, left: (size - filled) as u64 };
             self.records.push(Record::Closed(Delimited(closed)));
@@ -314,7 +331,7 @@ impl Exchange {
         let markets = if it.markets.is_empty() { self.market_ids() } else { it.markets.clone() };
         self.begin_closing(
             it.account,
-            None,
+            self.supervises(it.account, sender).then_some(sender),
             &markets,
             (it.max_slippage_bps, self.owner(it.account)? == sender),
         );
