@@ -103,5 +103,5 @@ newest rules and then gives one order for each step. It now talks to the venue t
 
 ## Not settled
 
-`tests/live_upgrade` now fails if any message has no outcome during a roll or `finalize`. The venue that 0.6.0 never finalized passed that at a load average of about 450 on 32 cores.
-The one from rules 6 failed it at about 900, with at most two keys that expired. A key lives 10 s, so the starved machine is the likely cause, but that was not shown.
+`tests/live_upgrade` now fails if any message has no outcome during a roll or `finalize`. The venue that 0.6.0 never finalized passed that twice, at load averages of 450 and 800 on 32 cores.
+The one from rules 6 failed it once at about 900, with at most two keys that expired, and passed as the load fell from 700. A key lives 10 s, so the starved machine is the likely cause, but that was not shown.
