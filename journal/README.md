@@ -15,6 +15,7 @@ Entries that were written after af35f341 and before rules 7 were opened say 0.6.
 |---|---|
 | Telling a full link from a busy host | [a-queue-or-a-busy-host](a-queue-or-a-busy-host.md) |
 | A lost replica compares its data before it gives that up | [comparing-lost-replicas](comparing-lost-replicas.md) |
+| Whose delay is it? | [whose-delay](whose-delay.md) |
 | A preferred region for the leader | [leader-region](leader-region.md) |
 | How batches are proved, and what a vote rests on | [certified-dag](certified-dag.md) |
 | One lasting leader, and no lock-step rounds | [anchors-and-rounds](anchors-and-rounds.md) |

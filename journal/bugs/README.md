@@ -11,6 +11,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Gateways, feeds and queries](gateway/README.md)
 - [The archive, backups and epochs](history/README.md)
 - [Hyperliquid's API](hyperliquid/README.md)
+- [Links and flow control](links/README.md)
 - [Margin, liquidation and deficits](money/README.md)
 - [The operator's tools](operating/README.md)
 - [Ordering and logs](ordering/README.md)

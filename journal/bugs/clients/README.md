@@ -73,3 +73,9 @@
 | On a phone, a tap on a message pressed Cancel all | [screen-tap-went-through-a-message](screen-tap-went-through-a-message.md) |
 | On a translated page, the button said Buy and placed a sell | [screen-translated-buy-sold](screen-translated-buy-sold.md) |
 | Orders from before a cancel-all were placed after it, and others 35 s after the call | [waiting-orders-outlived-a-cancel-all](waiting-orders-outlived-a-cancel-all.md) |
+| A dead MCP server's fence cancelled a stop-loss that another had confirmed | [mcp-fence-cancelled-a-stop](mcp-fence-cancelled-a-stop.md) |
+| An MCP order id ran again after the grant had moved, or after `not_authorised` | [mcp-id-ran-again-after-the-grant-moved](mcp-id-ran-again-after-the-grant-moved.md) |
+| An MCP order id filled twice while the archive follower was down | [mcp-id-ran-twice-without-the-archive](mcp-id-ran-twice-without-the-archive.md) |
+| A repeated MCP call ran after its cancel, or over 10 s after it was made | [mcp-repeat-outlived-its-cancel](mcp-repeat-outlived-its-cancel.md) |
+| What a client had sent only to its second gateway was never sent again | [second-gateways-messages-were-not-watched](second-gateways-messages-were-not-watched.md) |
+| A client stayed at a frozen gateway if its second was judged slow | [stayed-at-a-frozen-gateway-beside-a-slow-one](stayed-at-a-frozen-gateway-beside-a-slow-one.md) |

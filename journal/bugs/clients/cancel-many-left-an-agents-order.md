@@ -9,3 +9,5 @@
   one round trip to the gateway later, since its outcome does not show which rules ran it.
 - **Test:** The shared scenario "a cancel-many that has swept another order still ends the agent's order", the engine's `chains` tests, and
   `a_cancel_many_that_sweeps_another_order_still_ends_the_agents_order_in_its_chain` on real processes.
+
+An independent test of this fix found that a supervisor's cancel of a chain said `Cancelled` while its root rested. It is now `Ambiguous`, as a plain cancel of that root is.

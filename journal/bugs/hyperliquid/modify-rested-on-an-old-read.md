@@ -9,3 +9,5 @@
   gateway, or can only refuse.
 - **Tests:** `a_modify_by_cloid_replaces_the_order_that_another_gateway_has_answered_for` and `one_that_loses_a_race_leaves_one_order_open`.
 - **Cost:** A modify by cloid and a bracket wait for one confirmation, which takes about as long as a cancel. Cancels and modifies by `oid` do not.
+
+An independent test of this fix found that the cancel also stopped another item of the same batch that took the cloid. It is now left out in that case (`one_that_misses_does_not_cancel…`).

@@ -8,3 +8,6 @@
 - **Tests:** `the_order_that_is_placed_instead_inherits_the_cloid…` and `copies_on_both_sides_of_finalize_place_it_once`.
 - **Cost:** If the old order has traded within its 60 s, the new one is now refused as a duplicate, as it always was when it repeated the cloid. A new cloid avoids that.
   To place it with no cloid in that case would bring the bug back whenever a gateway stalls between two messages. To let it pass the hold needs a new kind of order in the engine.
+
+An independent test of this fix found that a failed read of the old order became the item's error, though an earlier copy had placed it. The request is now in doubt. While the store is down that read
+can still fail, which is a known issue.

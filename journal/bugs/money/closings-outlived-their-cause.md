@@ -7,3 +7,5 @@
 - **Fix:** A new grant revises its agent's closings, and a lift always ends them. The fill that ends a position ends its closings. Retiring a key ends its loss limits.
 - **Tests:** `a_closing_ends_with_its_position`, `a_closing_follows_a_new_grant`, `a_lift_stops_a_closing…` and `a_retired_keys_loss_limit_closes_nothing`.
 - **Cost:** While any closing waits, each fill looks up its two positions' closings.
+
+A second independent test found two holes in that fix. A grant that went from `freeze` to `close` began no closing, and a renewed grant brought a retired key's limit back. Both are mended, and have tests beside the others.

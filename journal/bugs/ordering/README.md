@@ -70,3 +70,4 @@
 | A mistaken `--lost` emptied the last replicas before any epoch had begun | [mistaken-plan-emptied-the-survivors](mistaken-plan-emptied-the-survivors.md) |
 | A new machine followed a start that 0.5.0 had forced, even one that was given up | [new-machine-followed-an-abandoned-start](new-machine-followed-an-abandoned-start.md) |
 | The manual's cure for a stalled forced start undid confirmed withdrawals | [same-survivors-undid-confirmed-withdrawals](same-survivors-undid-confirmed-withdrawals.md) |
+| A forced start that waited for the operator went ahead when the replica that was ahead restarted | [a-start-that-waited-went-ahead](a-start-that-waited-went-ahead.md) |
