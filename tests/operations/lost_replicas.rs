@@ -51,7 +51,11 @@ fn a_lost_replica_that_is_ahead_holds_the_start_up_until_it_is_kept_or_given_up(
     );
     // These would make four with the survivor.
     venue.start(in_replicas(&[1, 2, 3]));
-    for _ in 0..20 {
+    for look in 0..40 {
+        // To stop it is no decision to give its data up.
+        if look == 20 {
+            venue.stop(in_replicas(&[4]));
+        }
         await_status(venue.dir.path(), |status| {
             let problems = status["problems"].to_string();
             problems.matches("primary-4, which is named as lost and has data").count() == 4

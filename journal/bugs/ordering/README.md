@@ -71,3 +71,4 @@
 | A new machine followed a start that 0.5.0 had forced, even one that was given up | [new-machine-followed-an-abandoned-start](new-machine-followed-an-abandoned-start.md) |
 | The manual's cure for a stalled forced start undid confirmed withdrawals | [same-survivors-undid-confirmed-withdrawals](same-survivors-undid-confirmed-withdrawals.md) |
 | A forced start that waited for the operator went ahead when the replica that was ahead restarted | [a-start-that-waited-went-ahead](a-start-that-waited-went-ahead.md) |
+| Lost replicas gave their data up though the survivor lacked the seal of a confirmed fill | [a-lacking-seal-was-called-covered](a-lacking-seal-was-called-covered.md) |

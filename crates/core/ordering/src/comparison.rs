@@ -123,8 +123,8 @@ impl Comparison {
     }
 }
 
-/// The block of the first message in `chain` that the `survivors` lack, either in their chains or on their workers' disks. An
-/// anchor that adds no batch holds nothing that a client was told of.
+/// The block of the first message in `chain` that the `survivors` lack, either in their chains or on their workers' disks. A
+/// take runs only at a seal, so they lack it too if they lack any seal for which it may have waited.
 fn first_lacked<'a>(mut chain: impl Iterator<Item = &'a Anchor>, survivors: &[&Heard]) -> Option<Height> {
     let best = survivors.iter().map(|it| it.vote).max()?;
     let has_run = |anchor: &Anchor, Heard { gossip, .. }: &Heard| {
@@ -139,10 +139,17 @@ fn first_lacked<'a>(mut chain: impl Iterator<Item = &'a Anchor>, survivors: &[&H
     if before.id > best || before.cut.lanes().any(|lane| lane.1.seq > 0 && lacks(before, lane)) {
         return Some(before.height);
     }
+    // The time of the newest batch, until a seal has run all takes up to then.
+    let mut unsealed = None;
     chain.find_map(|anchor| {
         let parent = std::mem::replace(&mut before, anchor);
         let open = Height(parent.height.0 + 1).in_epoch(anchor.height.epoch());
-        tidewater_dag::moved(parent, anchor).any(|lane| lacks(anchor, lane)).then_some(open)
+        let (moved, seals) =
+            (Vec::from_iter(tidewater_dag::moved(parent, anchor)), anchor.height != parent.height);
+        unsealed = if moved.is_empty() { unsealed } else { Some(anchor.time) };
+        let lacks_seal = seals && unsealed.is_some() && anchor.id > best;
+        unsealed.take_if(|&mut time| seals && anchor.seal.complete >= time);
+        (lacks_seal || moved.into_iter().any(|lane| lacks(anchor, lane))).then_some(open)
     })
 }
 

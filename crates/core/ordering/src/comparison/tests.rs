@@ -19,13 +19,19 @@ fn cut(batches: u64) -> Cut {
 
 /// Replica 6, in epoch 1. Each of its anchors seals a block and orders so many `batches` in all. The first `committed` are known to be.
 fn lost(survivors: usize, batches: &[u64], committed: u64) -> Comparison {
+    lost_with_seals_behind(0, survivors, batches, committed)
+}
+
+/// Anchors are 1 ms apart, and a seal runs only the takes that are `behind_ms` old.
+fn lost_with_seals_behind(behind_ms: u64, survivors: usize, batches: &[u64], committed: u64) -> Comparison {
     let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
     let plan = Plan { epoch: Epoch(5), id: 7, survivors: (0..survivors).collect(), ..Plan::default() };
     let mut lost = Comparison::open(ReplicaId(6), &layout, plan, FakeDisk::default().handle()).unwrap();
     lost.chain.promise(TERM);
     for (index, &batches) in (1..).zip(batches) {
         let (id, parent) = (AnchorId { term: TERM, index }, if index == 1 { Term::default() } else { TERM });
-        let anchor = Anchor { id, parent, height: block(index), cut: cut(batches), ..Anchor::genesis(1) };
+        let mut anchor = Anchor { id, parent, height: block(index), cut: cut(batches), ..Anchor::genesis(1) };
+        (anchor.time, anchor.seal.complete) = (100 + index, 100 + index - behind_ms);
         assert!(lost.chain.offer(Arc::new(anchor)).unwrap());
     }
     lost.chain.accept_while(|_, _, _| Some(Vec::new()));
@@ -123,4 +129,12 @@ fn a_vote_of_the_new_epoch_is_not_taken_for_the_survivors_data() {
     let mut trading = survivor(3, 9, 9);
     trading.vertex.standing = Standing::Active;
     assert_eq!(hear(lost, trading), Verdict::Trading);
+}
+
+#[test]
+fn it_is_ahead_by_a_seal_for_which_a_take_may_have_waited() {
+    let lost = &mut lost_with_seals_behind(2, 1, &[1, 1, 1, 1, 1], 5);
+    assert_eq!(hear(lost, survivor(0, 1, 1)), lacking(2, 5));
+    assert_eq!(hear(lost, survivor(0, 2, 1)), lacking(3, 5));
+    assert_eq!(hear(lost, survivor(0, 3, 1)), Verdict::Covered);
 }

@@ -1,0 +1,10 @@
+# Lost replicas gave their data up though the survivor lacked the seal of a confirmed fill
+
+- **Who found it:** An independent test of [the comparison](../../comparing-lost-replicas.md), by a model that had not written it. That had not been released.
+- **How it showed:** The survivor had a take's batch, and not the anchor that sealed its block. The six others found nothing lacking, and the take ran again as `Reopening`.
+- **Cause:** Only an anchor that added a batch counted as holding anything.
+- **Fix:** A seal counts too, until one has run every take up to the newest batch.
+- **What is left:** A later seal can still pay funding, or try a stop, a closing or a liquidation again. To count every seal would be exact, and would make a start wait for the
+  operator over empty blocks. That has not been tried.
+- **Test:** `it_is_ahead_by_a_seal_for_which_a_take_may_have_waited`.
+- **Cost:** None.
