@@ -26,8 +26,7 @@ pub struct Span {
 /// Fails if the archive has a gap, lacks its start or its end, or has a piece that does not follow from the one before.
 pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
     let span = Span::find(files, None, None)?;
-    fates::check_quickly(&span)?;
-    let archive = span.archive;
+    let archive = &span.archive;
     for kind in [Kind::Input, Kind::Records] {
         let header = |number| match kind {
             Kind::Input => archive.replay(Height(number)).map(|replay| replay.header),
@@ -42,7 +41,7 @@ pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
             }
         }
     }
-    Ok(())
+    fates::check_quickly(&span)
 }
 
 /// Fails if an archive that discards nothing, as a store's, lacks its first blocks. Release 0.1.0 kept few of its own.

@@ -60,7 +60,8 @@ fn kind(action: &Action) -> String {
 
 /// Panics at the first difference. `tamper` may change the live engine before it starts.
 fn compare(seed: u64, rules: Rules, tamper: fn(&mut tidewater_engine::Engine)) -> Seen {
-    let (mut traffic, mut pair, mut seen) = (Mixed::new(seed), Pair::new(seed, rules), Seen::default());
+    let (mut traffic, mut pair, mut seen) =
+        (Mixed::new(seed, rules), Pair::new(seed, rules), Seen::default());
     tamper(&mut pair.live);
     for _ in 0..BLOCKS {
         let (input, mut was_awake) = (traffic.block(&pair.live), [false; 2]);

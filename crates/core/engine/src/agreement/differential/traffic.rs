@@ -33,8 +33,9 @@ pub struct Mixed {
 }
 
 impl Mixed {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, rules: seal::Rules) -> Self {
         let mut rough = Rough::new(seed);
+        rough.traffic.rules = rules;
         let rng = &mut rough.traffic.rng;
         Self {
             longest_run: *[0, 12, 60, 60, 400].choose(rng).unwrap(),

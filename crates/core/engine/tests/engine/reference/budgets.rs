@@ -86,7 +86,8 @@ impl Exchange {
         let pair = (it.account, it.agent);
         let was_frozen =
             self.day(pair).is_some_and(|day| day.breach.is_some() && day.limit.on_breach != OnBreach::Close);
-        let day = it.budget.loss.map(|limit| match self.day(pair) {
+        let loss = it.budget.loss.filter(|_| self.check_not_removed(it.agent).is_ok());
+        let day = loss.map(|limit| match self.day(pair) {
             Some(day) => Day { limit, ..day.clone() },
             None => self.new_day(it.account, limit),
         });
@@ -97,7 +98,7 @@ impl Exchange {
                 !is_its || limit.on_breach == OnBreach::Close
             });
         }
-        if let Some(limit) = it.budget.loss.filter(|limit| was_frozen && limit.on_breach == OnBreach::Close) {
+        if let Some(limit) = loss.filter(|limit| was_frozen && limit.on_breach == OnBreach::Close) {
             let markets = if it.markets.is_empty() { self.market_ids() } else { it.markets.clone() };
             self.begin_closing(it.account, Some(it.agent), &markets, (limit.max_slippage_bps, true));
         }
