@@ -36,7 +36,7 @@ standing through a pause, which then passes for a route. These are quiet cancels
 | No rate, pause or Reno, the old room for fetches, the old round, and the next batch counts | | | 50 to 154; three of three |
 
 Counting the next batch helped the burst, but the flood was then not calm again after 2 s in any seed. It is not in. The last row shows that deleting the rate is not what hurt.
-**The code that landed has not run `real-links-100` on a quiet machine.** It is like that row in having no pause there, and unlike it in the other four things.
+The code that landed is like that row in having no pause there, and unlike it in the other four things. Its figures are below.
 
 ## On real processes
 
@@ -67,8 +67,20 @@ On a quiet machine with 32 cores, in turn with the code before, a burst's p99 wa
 
 Up to 6.6% of the time was stolen in the three runs over 100 ms. Without those, the new code may be a tenth slower at 1% loss.
 
+Commit `54f478c3` then ran in turn with the code before, three times, on 32 quiet cores with under 0.5% stolen. The two also differ in some sixty other commits.
+
+| a burst's p99 | before | after |
+|---|---|---|
+| `signal-burst` | 33, 32, 38 | 34, 35, 37 |
+| `real-loss-1`, which exits 0 in every run | 57, 87, 101 | 72, 109, 112 |
+| `real-links-100` | 70, 92, 121; two broke `late` | 78, 104, 48; one broke `late` and `stalled` |
+
+So at 1% loss the new code was slower in all three pairs, by a tenth to a quarter.
+
 ## What is left
 
+- An independent test of the links, by a model that had not written them, lengthened the far routes by 100 ms and lost 0.1% of packets, under 60,000 cancels a second. In 23 seconds of 30 makers were
+  answered in doubt, and about 330,000 cancels never ran. A connection leaves Reno only once its window is below BBR's old one. The code before left 96% in doubt.
 - If the links within a region slow down by 8 to 25 ms just as a burst begins, that worker keeps to 14 packets a round trip until the burst has left. A narrow port looks the same.
 - One worker's queue still has no bound in time, and lowers no capacity.
 - When the leader dies in a flood at 100 Mbit/s, the story's limits hold in some seeds only.
