@@ -12,7 +12,7 @@ mod pause;
 #[cfg(test)]
 mod tests;
 
-use tidewater_types::send_queue::{SendQueue, ack_delay_us};
+use tidewater_types::send_queue::{LONGEST_ACK_DELAY_US, SendQueue, ack_delay_us};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, REPLICAS, ReplicaId};
 
@@ -83,10 +83,15 @@ impl Usual {
         let sent =
             urgent.sent_packets.wrapping_sub(std::mem::replace(&mut self.sent_packets, urgent.sent_packets));
         self.recent_packets = (1.0 - part) * self.recent_packets + f64::from(sent);
-        // An idle connection's figure is as old as its last packet, and a quiet one's includes the wait for its next.
+        // An idle connection's figure is as old as its last packet, and a quiet one's includes the wait for its next. Where
+        // both are idle that wait could explain away any delay, so one that both show counts.
+        let shared_us = urgent.delay_us.min(bulk.delay_us);
+        let wait_us = ack_delay_us(USUAL_US / self.recent_packets);
+        let guessed_us = urgent.delay_us.saturating_sub(wait_us);
         let delay_us = match bulk.delivered_us() as f64 + USUAL_US > now_us as f64 {
-            true => urgent.delay_us.min(bulk.delay_us),
-            false => urgent.delay_us.saturating_sub(ack_delay_us(USUAL_US / self.recent_packets)),
+            true => shared_us,
+            false if wait_us < LONGEST_ACK_DELAY_US => guessed_us,
+            false => guessed_us.max(shared_us.saturating_sub(ACK_DELAY_US as Micros)),
         };
         self.delay_us += part * (delay_us as f64 - self.delay_us);
     }
