@@ -5,6 +5,7 @@
 | One file copy on a region's uplink left its makers in doubt | [a-copy-starved-the-makers](a-copy-starved-the-makers.md) |
 | BBR choked a connection whose route had grown | [bbr-kept-the-old-route](bbr-kept-the-old-route.md) |
 | On a policed uplink, copies keep their own loss going | [copies-keep-their-own-loss-going](copies-keep-their-own-loss-going.md) |
+| On shared hosts, an idle link's delay counted as none | [idle-links-hid-their-delay](idle-links-hid-their-delay.md) |
 | After a route had grown, a burst left its worker at 4,000 cancels a second | [longer-route-held-a-burst](longer-route-held-a-burst.md) |
 | After a route had grown, a cut between two regions stopped all blocks | [longer-route-starved-fetches](longer-route-starved-fetches.md) |
 | A longer route stopped the copies that hide lost packets | [longer-route-stopped-copies](longer-route-stopped-copies.md) |
