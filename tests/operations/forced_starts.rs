@@ -26,6 +26,12 @@ impl Deployment {
         await_status(self.dir.path(), |status| status["ready_nodes"] == 4 * replicas.len() + 2);
     }
 
+    /// Replicas that stop together may be a price apart. One of the `lost` that is ahead would wait for this decision.
+    fn force_discarding(&self, survivors: &[u8], lost: &[u8]) {
+        self.force(survivors, lost);
+        lost.iter().for_each(|&it| _ = succeed(self.folder_of(primary(it)).path(), "force-start --discard"));
+    }
+
     fn epoch_of(&self, node: NodeId) -> u16 {
         let address = self.cluster.admin_address(node).to_string();
         eventually("its admin port", || TcpStream::connect(&address).is_ok());
@@ -50,7 +56,7 @@ fn machines_of_a_forced_start_that_was_given_up_take_in_no_empty_replica_and_no_
     let (dir, strays) = (venue.dir.path().to_owned(), [0, 1, 2]);
     venue.await_marks();
     venue.stop(|_| true);
-    venue.force(&[0], &[1, 2, 3]);
+    venue.force_discarding(&[0], &[1, 2, 3]);
     venue.trade_with(&[0, 1, 2, 3]);
     venue.deposit(50);
     let (_, undone) = venue.account();
@@ -186,7 +192,7 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
         fs::remove_dir_all(data(&venue, number, "data")).unwrap();
         fs::rename(data(&venue, number, "unmounted"), data(&venue, number, "data")).unwrap();
     }
-    venue.force(&[0, 1, 2], &[3]);
+    venue.force_discarding(&[0, 1, 2], &[3]);
 
     // One worker's own disk goes missing after the command.
     let worker = NodeId::Worker(ReplicaId(0), Shard(0));
@@ -229,7 +235,7 @@ fn a_plan_waits_for_its_survivors_can_be_mended_and_is_used_once() {
     venue.await_problem("primary-1, which is named as a survivor");
     assert!(fail(host.path(), "force-start").contains("stop every primary here first"));
     venue.stop(|_| true);
-    venue.force(&[0], &[2, 3, 4]);
+    venue.force_discarding(&[0], &[2, 3, 4]);
     venue.trade_with(&[0, 2, 3, 4]);
     let (balance, height) = venue.account();
     assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(3)));
