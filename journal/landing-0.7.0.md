@@ -29,7 +29,9 @@ The mends of those last finds had no independent test, and not all of their new 
 
 ## What to distrust
 
-- Few of the new tests of real processes ran 20 times under stalls: those of harm and counters, three of the SDKs, and five of `apply` and the oracle. Forced starts ran six times. The live upgrade, the MCP server, the screen and
+- The last run of CI's checks passed the linters, all 1,245 searches, and 1,608 of the 1,609 other tests. In `a_plan_waits_for_its_survivors_can_be_mended_and_is_used_once`, lost replicas were ahead of the survivor by chance, and
+  rightly waited for the operator. That test and two like it now give `--discard`, which no independent reader has judged. After that only the tests of forced starts and clippy ran again.
+- Few of the new tests of real processes ran 20 times under stalls: those of harm and counters, three of the SDKs, and five of `apply` and the oracle. Of the forced starts' tests, three passed 20 runs, and two passed 19 and 8 before the time for them ran out. The live upgrade, the MCP server, the screen and
   the recall had none. The machine was overloaded for most of that time.
 - Under that load the live upgrade once had a failed message, and the screen once lacked its "Connect" button. Neither was traced. `senders_turn_from_a_deaf_gateway` fails under stalls, and an independent reader advised against easing it.
 - That reader found these tests looser than before: the counters' page, which may be wrong in some rounds; the clone's link, at 30 s; the heavy queue, which has no case of a queue on far links alone; and the overflow of a chain.
