@@ -24,7 +24,9 @@ keep the old epoch too, so a plan that is corrected or given up finds it as it w
 
 ## What counts as ahead
 
-- Only an anchor that adds a batch counts. Replicas that stop together differ by a few empty anchors, and asking about those would teach operators to give `--discard` always.
+- An anchor counts if it adds a batch or seals a block. At first only batches did, for fear that questions about empty blocks would teach operators to give `--discard` always. That
+  [lost a fill](bugs/ordering/a-lacking-seal-was-called-covered.md), and counting only the seals for which takes waited [still missed funding and stops](bugs/ordering/a-lacking-later-seal-was-called-covered.md).
+  To know that a block was empty the replica would have to run it, since its archive lacks the last 0.1 s. And a venue with an oracle has few such blocks to spare anybody.
 - With fewer than four survivors a mere vote counts, since it may have been the fourth of a commit. Four survivors have one vote of every commit, so then only known commits count.
 - A batch must be on a survivor's worker, or in a block that a survivor has run. My first plan compared votes alone. That would have missed a survivor that has fetched the chain and not its batches.
 - Data of a later epoch than the survivors' is always ahead, and data of an earlier one never is.
@@ -35,3 +37,13 @@ A wrong "ahead" costs one more plan, in which the replica is a survivor. A wrong
 
 A replica that does not run cannot object. If a survivor and three empty replicas begin the epoch first, it sets its data aside like any host that was out of reach, and logs
 which blocks the venue went on without. The same goes for a replica whose primary's log is gone, and whose archive is ahead. Survivors that still run 0.6.0 do not wait for the comparison.
+
+## Three tests that gave `--discard`
+
+Three tests in `tests/operations/forced_starts.rs` were given `--discard` after one had waited for the operator by chance. A model that had written neither read that change, and undid it.
+
+- Its reason was false. It said that replicas may be a price apart, and those venues have no oracle. Their only messages open the account whose balance the tests then check.
+- So whatever was discarded was part of what they assert, and a survivor that lacked a batch would have failed them later and less clearly.
+- No test was then left in which a lost replica compares, finds nothing lacking, and helps to start the venue.
+
+They now stop the lost replicas first, wait until the survivors have run later blocks, and give no `--discard`.

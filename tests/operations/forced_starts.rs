@@ -26,10 +26,11 @@ impl Deployment {
         await_status(self.dir.path(), |status| status["ready_nodes"] == 4 * replicas.len() + 2);
     }
 
-    /// Replicas that stop together may be a price apart. One of the `lost` that is ahead would wait for this decision.
-    fn force_discarding(&self, survivors: &[u8], lost: &[u8]) {
-        self.force(survivors, lost);
-        lost.iter().for_each(|&it| _ = succeed(self.folder_of(primary(it)).path(), "force-start --discard"));
+    /// Stops all nodes. Replicas that stop together may be a block apart, so the `lost` go first, and cannot be ahead.
+    fn stop_with_survivors_ahead(&mut self, survivors: &[u8], lost: &[u8]) {
+        self.stop(in_replicas(lost));
+        self.stop_when_current(survivors);
+        self.stop(|_| true);
     }
 
     fn epoch_of(&self, node: NodeId) -> u16 {
@@ -55,8 +56,8 @@ fn machines_of_a_forced_start_that_was_given_up_take_in_no_empty_replica_and_no_
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let (dir, strays) = (venue.dir.path().to_owned(), [0, 1, 2]);
     venue.await_marks();
-    venue.stop(|_| true);
-    venue.force_discarding(&[0], &[1, 2, 3]);
+    venue.stop_with_survivors_ahead(&[0], &[1, 2, 3]);
+    venue.force(&[0], &[1, 2, 3]);
     venue.trade_with(&[0, 1, 2, 3]);
     venue.deposit(50);
     let (_, undone) = venue.account();
@@ -173,7 +174,7 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);
     venue.await_marks();
-    venue.stop(|_| true);
+    venue.stop_with_survivors_ahead(&[0, 1, 2], &[3]);
     (0..7).for_each(|it| fs::rename(data(&venue, it, "data"), data(&venue, it, "unmounted")).unwrap());
     venue.plan("force-start --after-epoch 0 --lost 3,4,5,6");
     venue.hand_out(in_replicas(&[0]));
@@ -192,7 +193,7 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
         fs::remove_dir_all(data(&venue, number, "data")).unwrap();
         fs::rename(data(&venue, number, "unmounted"), data(&venue, number, "data")).unwrap();
     }
-    venue.force_discarding(&[0, 1, 2], &[3]);
+    venue.force(&[0, 1, 2], &[3]);
 
     // One worker's own disk goes missing after the command.
     let worker = NodeId::Worker(ReplicaId(0), Shard(0));
@@ -223,7 +224,7 @@ fn a_plan_waits_for_its_survivors_can_be_mended_and_is_used_once() {
         assert!(fail(folder, words).contains(cause), "{words}");
     }
     venue.await_marks();
-    venue.stop(|_| true);
+    venue.stop_with_survivors_ahead(&[0], &[2, 3, 4]);
     assert!(fail(&dir, "force-start --after-epoch 0 --lost 0,1,2,3,4,5,6").contains("tidewater restore"));
     let old = command(host.path(), "node primary-0 --force-start").output().unwrap();
     assert!(String::from_utf8_lossy(&old.stderr).contains("tidewater force-start --lost"), "{old:?}");
@@ -235,7 +236,7 @@ fn a_plan_waits_for_its_survivors_can_be_mended_and_is_used_once() {
     venue.await_problem("primary-1, which is named as a survivor");
     assert!(fail(host.path(), "force-start").contains("stop every primary here first"));
     venue.stop(|_| true);
-    venue.force_discarding(&[0], &[2, 3, 4]);
+    venue.force(&[0], &[2, 3, 4]);
     venue.trade_with(&[0, 2, 3, 4]);
     let (balance, height) = venue.account();
     assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(3)));

@@ -19,7 +19,7 @@ impl Deployment {
     }
 
     /// Stops these replicas once they have run all that has been answered.
-    fn stop_when_current(&mut self, replicas: &[u8]) {
+    pub fn stop_when_current(&mut self, replicas: &[u8]) {
         // A block is in a replica's log by the time that its executor has run some later ones.
         let wanted = self.account().1.0 + 20;
         let has_run = |replica: u8| {
@@ -98,12 +98,35 @@ fn a_lost_replica_that_is_ahead_holds_the_start_up_until_it_is_kept_or_given_up(
     });
 }
 
+/// A block with no message can still pay funding, or fill a stop or a liquidation.
+#[test]
+fn lost_replicas_join_by_themselves_if_they_are_behind_and_wait_if_they_are_ahead_by_empty_blocks() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    venue.await_marks();
+    venue.stop_when_current(&[1, 2]);
+    venue.stop_when_current(&[0]);
+    venue.stop_when_current(&[3, 4, 5, 6]);
+    venue.stop(|_| true);
+
+    venue.force(&[0], &[3]);
+    venue.start(in_replicas(&[0, 3]));
+    venue.await_problem("replica 3 is named as lost, but is ahead of the survivors");
+    venue.stop(|_| true);
+    assert_eq!(venue.set_aside(3), Vec::<PathBuf>::new());
+
+    venue.force(&[0, 3], &[1, 2]);
+    venue.trade_with(&[0, 1, 2, 3]);
+    assert_eq!([0, 1, 2, 3].map(|it| venue.set_aside(it).len()), [0, 4, 4, 0]);
+    assert_eq!(venue.account().0, "100");
+}
+
 #[test]
 fn a_plan_that_names_the_wrong_replicas_as_lost_costs_no_data() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let (dir, left) = (venue.dir.path().to_owned(), [0, 1, 2, 3]);
     venue.await_marks();
-    venue.stop_when_current(&[0, 1, 2, 3, 4, 5, 6]);
+    venue.stop_when_current(&[5]);
+    venue.stop_when_current(&[0, 1, 2, 3, 4, 6]);
     venue.stop(|_| true);
     venue.plan("force-start --after-epoch 0 --lost 0,1,2,3");
     venue.hand_out(in_replicas(&left));

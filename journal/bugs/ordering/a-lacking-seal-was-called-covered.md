@@ -4,7 +4,5 @@
 - **How it showed:** The survivor had a take's batch, and not the anchor that sealed its block. The six others found nothing lacking, and the take ran again as `Reopening`.
 - **Cause:** Only an anchor that added a batch counted as holding anything.
 - **Fix:** A seal counts too, until one has run every take up to the newest batch.
-- **What is left:** A later seal can still pay funding, or try a stop, a closing or a liquidation again. To count every seal would be exact, and would make a start wait for the
-  operator over empty blocks. That has not been tried.
-- **Test:** `it_is_ahead_by_a_seal_for_which_a_take_may_have_waited`.
+- **What was left:** [Later seals](a-lacking-later-seal-was-called-covered.md), whose fix and test have replaced this one's.
 - **Cost:** None.

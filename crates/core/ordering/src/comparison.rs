@@ -34,7 +34,7 @@ pub struct Comparison {
 pub enum Verdict {
     /// This survivor has yet to say what it holds.
     Unheard(ReplicaId),
-    /// The survivors have every message that this replica has, or have left its epoch.
+    /// The survivors have every block and message that this replica has, or have left its epoch.
     Covered,
     Ahead(Excess),
     /// The start was forced before this replica was heard, and four have yet to catch up.
@@ -46,7 +46,7 @@ pub enum Verdict {
 /// What a start from the survivors would undo.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Excess {
-    /// The messages of block `first`, and all up to `last`. The log may not reach back to the first that they lack.
+    /// Block `first` or its end, and all up to `last`. The log may not reach back to the first that they lack.
     Blocks { first: Height, last: Height },
     /// The whole epoch of block `last`, since their data is of the earlier epoch `theirs`.
     Epoch { last: Height, theirs: Epoch },
@@ -55,7 +55,7 @@ pub enum Excess {
 impl std::fmt::Display for Excess {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match *self {
-            Self::Blocks { first, last } if first >= last => write!(f, "messages of block {first}"),
+            Self::Blocks { first, last } if first >= last => write!(f, "the end of block {first}"),
             Self::Blocks { first, last } => write!(f, "blocks {first} to {last}, at least"),
             Self::Epoch { last, theirs } => write!(
                 f,
@@ -123,8 +123,8 @@ impl Comparison {
     }
 }
 
-/// The block of the first message in `chain` that the `survivors` lack, either in their chains or on their workers' disks. A
-/// take runs only at a seal, so they lack it too if they lack any seal for which it may have waited.
+/// The first block in `chain` of which the `survivors` lack the seal or a message, either in their chains or on their workers'
+/// disks. A block with no message counts too, since its seal can pay funding, or fill a take, a stop or a liquidation.
 fn first_lacked<'a>(mut chain: impl Iterator<Item = &'a Anchor>, survivors: &[&Heard]) -> Option<Height> {
     let best = survivors.iter().map(|it| it.vote).max()?;
     let has_run = |anchor: &Anchor, Heard { gossip, .. }: &Heard| {
@@ -139,17 +139,11 @@ fn first_lacked<'a>(mut chain: impl Iterator<Item = &'a Anchor>, survivors: &[&H
     if before.id > best || before.cut.lanes().any(|lane| lane.1.seq > 0 && lacks(before, lane)) {
         return Some(before.height);
     }
-    // The time of the newest batch, until a seal has run all takes up to then.
-    let mut unsealed = None;
     chain.find_map(|anchor| {
         let parent = std::mem::replace(&mut before, anchor);
-        let open = Height(parent.height.0 + 1).in_epoch(anchor.height.epoch());
-        let (moved, seals) =
-            (Vec::from_iter(tidewater_dag::moved(parent, anchor)), anchor.height != parent.height);
-        unsealed = if moved.is_empty() { unsealed } else { Some(anchor.time) };
-        let lacks_seal = seals && unsealed.is_some() && anchor.id > best;
-        unsealed.take_if(|&mut time| seals && anchor.seal.complete >= time);
-        (lacks_seal || moved.into_iter().any(|lane| lacks(anchor, lane))).then_some(open)
+        let lacks_seal = anchor.height != parent.height && anchor.id > best;
+        let is_lacked = lacks_seal || tidewater_dag::moved(parent, anchor).any(|lane| lacks(anchor, lane));
+        is_lacked.then(|| Height(parent.height.0 + 1).in_epoch(anchor.height.epoch()))
     })
 }
 

@@ -19,19 +19,22 @@ fn cut(batches: u64) -> Cut {
 
 /// Replica 6, in epoch 1. Each of its anchors seals a block and orders so many `batches` in all. The first `committed` are known to be.
 fn lost(survivors: usize, batches: &[u64], committed: u64) -> Comparison {
-    lost_with_seals_behind(0, survivors, batches, committed)
+    lost_with_heights(1.., survivors, batches, committed)
 }
 
-/// Anchors are 1 ms apart, and a seal runs only the takes that are `behind_ms` old.
-fn lost_with_seals_behind(behind_ms: u64, survivors: usize, batches: &[u64], committed: u64) -> Comparison {
+fn lost_with_heights(
+    heights: impl IntoIterator<Item = u64>,
+    survivors: usize,
+    batches: &[u64],
+    committed: u64,
+) -> Comparison {
     let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
     let plan = Plan { epoch: Epoch(5), id: 7, survivors: (0..survivors).collect(), ..Plan::default() };
     let mut lost = Comparison::open(ReplicaId(6), &layout, plan, FakeDisk::default().handle()).unwrap();
     lost.chain.promise(TERM);
-    for (index, &batches) in (1..).zip(batches) {
+    for ((index, height), &batches) in (1..).zip(heights).zip(batches) {
         let (id, parent) = (AnchorId { term: TERM, index }, if index == 1 { Term::default() } else { TERM });
-        let mut anchor = Anchor { id, parent, height: block(index), cut: cut(batches), ..Anchor::genesis(1) };
-        (anchor.time, anchor.seal.complete) = (100 + index, 100 + index - behind_ms);
+        let anchor = Anchor { id, parent, height: block(height), cut: cut(batches), ..Anchor::genesis(1) };
         assert!(lost.chain.offer(Arc::new(anchor)).unwrap());
     }
     lost.chain.accept_while(|_, _, _| Some(Vec::new()));
@@ -94,7 +97,7 @@ fn it_is_ahead_by_any_message_whose_anchor_or_batch_the_survivors_lack() {
     assert_eq!(hear(lost, survivor(0, 3, 3)), lacking(4, 5), "its vote may have committed anchor 4");
     let said = lost.status(NOW).waiting_for.unwrap();
     assert!(said.contains("would undo blocks 1000000000004 to 1000000000005"), "{said}");
-    assert_eq!(hear(lost, survivor(0, 4, 3)), Verdict::Covered, "the last anchor has no message");
+    assert_eq!(hear(lost, survivor(0, 5, 3)), Verdict::Covered);
 
     let mut with_a_snapshot = survivor(0, 5, 0);
     with_a_snapshot.gossip.snapshot = 4;
@@ -131,10 +134,12 @@ fn a_vote_of_the_new_epoch_is_not_taken_for_the_survivors_data() {
     assert_eq!(hear(lost, trading), Verdict::Trading);
 }
 
+/// Such a seal may have run a take that waited, paid funding, or filled a stop or a liquidation.
 #[test]
-fn it_is_ahead_by_a_seal_for_which_a_take_may_have_waited() {
-    let lost = &mut lost_with_seals_behind(2, 1, &[1, 1, 1, 1, 1], 5);
-    assert_eq!(hear(lost, survivor(0, 1, 1)), lacking(2, 5));
-    assert_eq!(hear(lost, survivor(0, 2, 1)), lacking(3, 5));
-    assert_eq!(hear(lost, survivor(0, 3, 1)), Verdict::Covered);
+fn it_is_ahead_by_any_seal_however_long_after_the_last_message() {
+    let lost = &mut lost_with_heights([1, 2, 3, 3, 4, 4], 1, &[1; 6], 6);
+    for (index, first) in [(1, 2), (2, 3), (3, 4), (4, 4)] {
+        assert_eq!(hear(lost, survivor(0, index, 1)), lacking(first, 4));
+    }
+    assert_eq!(hear(lost, survivor(0, 5, 1)), Verdict::Covered, "the last anchor orders and seals nothing");
 }
