@@ -7,5 +7,4 @@
   it takes the epoch, since none is ever taken back.
 - **Cost:** An operator's folder that has missed over 100 epochs needs a host's cluster file first.
 - **Test:** `a_word_that_is_far_above_every_known_epoch_is_refused_and_uses_none_up`.
-- **What is left:** The table still has ten bits. A backup that is 1,024 epochs old, after over 100 restores or such a mistake under 0.6.0, gives the same false height. Refusing
-  that restore would be worse. The engine could take an outcome's epoch from its block's number, which has not been tried (`known_issue_a_distance_spans_1024_epochs`).
+- **What was left:** [A backup that is 1,024 epochs old](old-backup-gave-a-false-epoch.md).

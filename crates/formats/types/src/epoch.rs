@@ -83,7 +83,7 @@ impl Height {
         self > parent && self.number() == parent.number() + 1
     }
 
-    /// The distance from a height of the last few hours, in 32 bits even if an epoch began between.
+    /// The distance from a height of the last few hours, in 32 bits even if epochs began between. It counts those modulo 1,024.
     #[inline]
     pub fn since(self, earlier: Self) -> u32 {
         let distance = self.0 - earlier.0;

@@ -25,14 +25,6 @@ fn a_distance_spans_epochs() {
     }
 }
 
-/// The table of keys then gives a false height, as when a backup is restored whose epoch is that far back.
-#[test]
-#[should_panic(expected = "the epoch is lost")]
-fn known_issue_a_distance_spans_1024_epochs() {
-    let (earlier, later) = (Height(7_000), Height(7_003).in_epoch(Epoch(1_030)));
-    assert_eq!(earlier.plus(later.since(earlier)), later, "the epoch is lost");
-}
-
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(0));
 const PEER: NodeId = NodeId::Primary(ReplicaId(1));
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));

@@ -17,8 +17,7 @@ use crate::marks::Marks;
 /// file may not know of it.
 const PLANNED_PREFIX: &str = ".restored-in-epoch-";
 
-/// How far the operator's word may lie above every epoch that is known of. The table of keys cannot span 1,024 epochs (see
-/// [`Height::since`](tidewater_types::Height::since)), and no epoch is ever taken back.
+/// How far the operator's word may lie above every epoch that is known of. There are only 9,000, and none is ever taken back.
 const MOST_UNKNOWN_EPOCHS: u16 = 100;
 
 /// The epochs that are taken, besides those that the operator's folder knows of.

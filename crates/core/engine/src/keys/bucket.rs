@@ -23,6 +23,8 @@ pub struct Bucket {
     pub number: u64,
     /// The block that was open when the bucket was made.
     pub first_height: Height,
+    /// The first block of each epoch that has begun since. It is derived.
+    pub epoch_starts: Vec<Height>,
     pub rows: Pages<KeyRow>,
     pub index: KeyIndex,
     pub sum: Sum,
@@ -31,7 +33,14 @@ pub struct Bucket {
 impl Bucket {
     pub fn new(number: u64, first_height: Height, expected_keys: usize) -> Self {
         let index = KeyIndex::with_capacity(expected_keys);
-        Self { number, first_height, rows: Pages::default(), index, sum: Sum::default() }
+        Self {
+            number,
+            first_height,
+            epoch_starts: Vec::new(),
+            rows: Pages::default(),
+            index,
+            sum: Sum::default(),
+        }
     }
 
     #[inline(always)]
@@ -59,7 +68,18 @@ impl Bucket {
     }
 
     pub fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
-        self.rows[self.find(sender, key).ok()?].fate(self.first_height)
+        self.fate_of(&self.rows[self.find(sender, key).ok()?])
+    }
+
+    /// A row has too few bits for a leap of 1,024 epochs, so the number of its block says which epoch it is of.
+    pub fn fate_of(&self, row: &KeyRow) -> Option<Fate> {
+        let mut fate = row.fate(self.first_height)?;
+        if let Fate::Ran { outcome: Outcome { height, .. }, .. } = &mut fate
+            && let Some(start) = self.epoch_starts.iter().rfind(|it| it.number() <= height.number())
+        {
+            *height = height.in_epoch(start.epoch());
+        }
+        Some(fate)
     }
 
     #[inline(always)]

@@ -92,7 +92,8 @@ impl Keys {
     }
 
     /// Sets the horizon. What lies before it was retired before the snapshot.
-    pub fn derive(&mut self, clock: &Clock) {
+    pub fn derive(&mut self, clock: &Clock, epoch_starts: impl Iterator<Item = Height>) {
+        epoch_starts.for_each(|start| self.note_epoch(start));
         self.shift = shift(clock.set_backs());
         self.retire(clock.now());
         self.retired.clear();
@@ -268,8 +269,14 @@ impl Keys {
         place
     }
 
-    /// Moves the outcomes of one block to another height. It reads every key.
+    fn note_epoch(&mut self, start: Height) {
+        let earlier = self.buckets.iter_mut().filter(|it| it.first_height < start);
+        earlier.for_each(|bucket| bucket.epoch_starts.push(start));
+    }
+
+    /// Moves the outcomes of the block that begins an epoch to its new height. It reads every key.
     pub fn renumber(&mut self, from: Height, to: Height) {
+        self.note_epoch(to);
         for bucket in &mut self.buckets {
             for slot in 0..bucket.rows.len() as u32 {
                 if let Some(Fate::Ran { outcome, .. }) = bucket.rows[slot].fate(bucket.first_height)

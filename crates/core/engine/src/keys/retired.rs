@@ -38,7 +38,7 @@ impl RetiredKeys {
         self.bucket.iter().flat_map(move |bucket| {
             bucket.rows.iter().filter_map(move |row| {
                 let (sender, key) = row.name().expand(self.last_key());
-                Some((sender, key, row.fate(bucket.first_height)?))
+                Some((sender, key, bucket.fate_of(row)?))
             })
         })
     }
