@@ -38,6 +38,15 @@ fn variant(value: impl std::fmt::Debug) -> String {
 
 fn kind(record: &Record) -> String {
     match record {
+        Record::Ran {
+            entry: Entry { action: it @ (Action::CancelChains(_) | Action::FenceLabel(_)), .. },
+            effect,
+            ..
+        } => {
+            let how =
+                if let Effect::Rejected(rejection) = effect { variant(rejection) } else { variant(effect) };
+            variant(it) + &how
+        }
         Record::Ran { effect: Effect::Rejected(rejection), .. } => variant(rejection),
         Record::Ran { effect, .. } => variant(effect),
         Record::Fired(it) => format!("Fired{}", variant(it.0.result().2)),
@@ -269,7 +278,8 @@ fn the_engine_agrees_with_the_reference_model() {
         BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin AwaitsApproval UnknownProposal \
         Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded \
         FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry RemovedExpired TriggerReached NotLinkable \
-        TotalValue LossLimit LeverageNotGranted NoGrant Breach RemovedBreach Closed";
+        TotalValue LossLimit LeverageNotGranted NoGrant Breach RemovedBreach Closed \
+        CancelChainsCancelled CancelChainsSwept CancelChainsOrderGone CancelChainsAmbiguous FenceLabelDone FenceLabelNotAuthorised";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

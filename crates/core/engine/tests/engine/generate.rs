@@ -6,8 +6,9 @@ use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::balance::Transfer;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
+use tidewater_types::chain_cancel::DIVIDER;
 use tidewater_types::grants::{Budget, Closure, Delegation, Dismissal, Lift, LossLimit, OnBreach};
-use tidewater_types::label::Label;
+use tidewater_types::label::{Fence, Label};
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers, Tier};
 use tidewater_types::orders::{Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection};
 use tidewater_types::risk::{Control, Terms};
@@ -37,6 +38,8 @@ pub struct Traffic {
     has_named_operators: bool,
     /// Most grants have budgets, if the rules know them. Otherwise every grant lets its agent set leverage.
     has_budgets: bool,
+    /// Chains of replaces are cancelled and labels are fenced, if the rules know that.
+    has_chains: bool,
     marks: Vec<u32>,
     /// The first, and up to three that follow the traders.
     oracles: Vec<SenderId>,
@@ -67,6 +70,7 @@ impl Traffic {
             has_own_terms: !seed.is_multiple_of(3),
             has_named_operators: seed % 5 == 4,
             has_budgets: seed % 11 >= 8,
+            has_chains: seed % 13 >= 11,
             marks,
             oracles: [1]
                 .into_iter()
@@ -586,6 +590,39 @@ impl Traffic {
         }
     }
 
+    /// Mostly of a recent replace and the order before it, by its sender or by its account's owner.
+    fn chain_cancel(&mut self, trader: SenderId) -> (SenderId, Action) {
+        let link = (0..6).map(|_| self.recent()).find(|it| it.action.predecessor().is_some());
+        let link = link.unwrap_or_else(|| self.recent());
+        let owner = link.action.order().map_or(trader, |order| SenderId(2 + order.account.0 % OWNERS));
+        let sender = self.pick(&[link.sender, link.sender, owner, trader]);
+        let root = link.action.predecessor().map_or_else(|| self.recent().key, Predecessor::key);
+        let last = OrderRef { sender: link.sender, key: link.key };
+        let is_plain = !self.one_in(3);
+        let divider = if is_plain { OrderRef { key: last.key, ..DIVIDER } } else { DIVIDER };
+        let mut names =
+            vec![OrderRef { sender: self.pick(&[link.sender, sender]), key: root }, divider, last];
+        for _ in 0..self.pick(&[0, 0, 0, 1, 3]) {
+            let (Entry { sender, key, .. }, place) = (self.recent(), self.rng.random_range(0..=names.len()));
+            names.insert(place, OrderRef { sender, key });
+        }
+        let mut action = Action::CancelMany { orders: names };
+        action.resolve_chains(self.rules);
+        (sender, action)
+    }
+
+    /// Mostly of the label of a recent order.
+    fn fence(&mut self, trader: SenderId, account: AccountId) -> (SenderId, Action) {
+        let labelled = |it: Entry| Some((it.sender, it.action.order()?.account, it.action.label()?));
+        let like = (0..12).find_map(|_| labelled(self.recent()));
+        let (sender, account, label) = like.unwrap_or_else(|| (trader, account, self.label()));
+        (sender, Fence { account, label }.into())
+    }
+
+    fn draws_chains(&self) -> bool {
+        self.has_chains && self.rules.has(fixes::Fix::ChainsCancelIsPlain) && !self.made.is_empty()
+    }
+
     fn entry(&mut self) -> Entry {
         let account = AccountId(self.number(ACCOUNTS));
         let owner = SenderId(2 + account.0 % OWNERS);
@@ -594,6 +631,8 @@ impl Traffic {
         let trader = self.pick(&[owner, if self.draws_budgets() { agent } else { owner }, agent]);
         let (sender, mut action) = match self.rng.random_range(0..133) {
             _ if self.draws_budgets() && self.one_in(8) => self.message_on_budgets(owner, account, agent),
+            _ if self.draws_chains() && self.one_in(14) => self.chain_cancel(trader),
+            _ if self.draws_chains() && self.one_in(25) => self.fence(trader, account),
             // Early on, few positions or orders keep a market from being isolated.
             _ if self.has_own_terms && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
                 self.own_terms(trader, account)

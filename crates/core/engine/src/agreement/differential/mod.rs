@@ -31,8 +31,8 @@ const SEEDS_SURVEYED: u64 = 300;
 const KINDS_OF_MESSAGE: usize = 27 + 13 + 6 + 15;
 /// Rules 6 add `ClientDeadMan`.
 const KINDS_UNDER_RULES_6: usize = KINDS_OF_MESSAGE + 1;
-/// Rules 7 add `Delegate`, `LiftBreach`, `RevokeAndClose` and `ClosePositions`.
-const KINDS_UNDER_RULES_7: usize = KINDS_UNDER_RULES_6 + 4;
+/// Rules 7 add `Delegate`, `LiftBreach`, `RevokeAndClose`, `ClosePositions`, `CancelChains` and `FenceLabel`.
+const KINDS_UNDER_RULES_7: usize = KINDS_UNDER_RULES_6 + 6;
 
 #[derive(Default)]
 struct Seen {
