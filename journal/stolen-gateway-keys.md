@@ -18,6 +18,17 @@ thief can thus send the very bytes that the real gateway would, and no rule at a
 
 So it is a limit of this protocol. Private gateways belong on the replicas' own hosts, which are trusted anyway.
 
+### Why signed prices were not built for 0.7.0
+
+- **They would take nothing from the thief.** The same key speaks for the operator, who can add oracles, replace their keys and deposit. Like any gateway's, it also speaks for every trader, and so can withdraw.
+  Every operator's action would need a signature too.
+- **They could not be required.** Programs of 0.6.0 post prices and deposits after a login, some with nothing but HTTP. Until the last has changed, unsigned ones must run, and the thief sends those.
+- **The fault model excludes it.** A gateway's key may be stolen because it faces the internet, and a private one does not. Where `init` puts it, its key lies in one folder with a primary's, under one user. Whoever can
+  read the one can make that replica lie, which the model rules out.
+
+That last step fails if a public gateway shares such a host, and nothing said so. `status` now warns of it (`a_public_gateway_beside_a_key_that_can_speak_for_the_oracles_is_warned_of`). `init` does not refuse it, since
+0.6.0 took such lists. No independent reader has judged this argument yet.
+
 ## A client with only `ca.pem` trusts a removed gateway
 
 That client's files are the same before and after the removal, and the thief shows what the gateway showed. So the client must take both

@@ -28,7 +28,9 @@ pub fn report(engine: &Engine, status: &mut Status) {
     ] {
         status.add(name, &[], value);
     }
-    for oracle in engine.oracles() {
+    let oracles = engine.oracles();
+    status.add("oracles_counted", &[], oracles.iter().filter(|it| it.counts).count() as f64);
+    for oracle in oracles {
         let number = oracle.sender.to_string();
         status.add("oracle_silent_markets", &[("oracle", &number)], oracle.silent_markets.into());
         status.add("oracle_far_markets", &[("oracle", &number)], oracle.far_markets.into());

@@ -221,6 +221,33 @@ fn incomplete_past(cluster: &ClusterFile, now: &Sample) -> Option<String> {
     ))
 }
 
+/// The nodes of a host share a folder and a user, so whoever breaks into a public gateway has all of their keys.
+fn exposed_keys(cluster: &ClusterFile) -> impl Iterator<Item = String> {
+    let is_private = |node| matches!(node, NodeId::Gateway(id) if cluster.is_private(id));
+    let is_public = move |node| matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) && !cluster.gateway(id).clients.is_loopback());
+    cluster.nodes_by_host().into_iter().filter_map(move |(host, nodes)| {
+        let public = nodes.iter().find(|&&it| is_public(it))?;
+        let trusted = nodes.iter().find(|&&it| is_private(it) || it.replica().is_some())?;
+        Some(format!(
+            "The public {public} shares {host} with {trusted}, whose key can speak for the operator and the oracles. Give \
+             public gateways hosts of their own."
+        ))
+    })
+}
+
+/// No rule can tell a lone oracle's wrong price from a true jump.
+fn lone_oracle(now: &Sample) -> Option<String> {
+    let (node, _) = now.metrics("serving", &[]).find(|(_, it)| it.value > 0.0)?;
+    let has_markets = ["markets_open", "markets_halted", "markets_stale"]
+        .into_iter()
+        .any(|name| now.gauge(node, name).is_some_and(|it| it > 0.0));
+    (has_markets && now.gauge(node, "oracles_counted")? < 2.0).then(|| {
+        "One oracle sets every mark, so a wrong price of its can empty accounts. Before the venue holds real money, run two \
+         more: see `tidewater operator add-oracle`."
+            .into()
+    })
+}
+
 fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     let most = |name| now.metrics(name, &[]).map(|(_, it)| it.value).reduce(f64::max);
     let mut warnings = Vec::new();
@@ -239,6 +266,8 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     warnings.extend(others.map(|(node, fault)| format!("{} {fault}.", node.0)));
     warnings.extend(crate::epochs::warning(cluster.plan(), now));
     warnings.extend(incomplete_past(cluster, now));
+    warnings.extend(lone_oracle(now));
+    warnings.extend(exposed_keys(cluster).next());
     warnings.extend(crate::certificates::warnings(now));
     let mut leaders = now.metrics("leading", &[]).filter(|(_, it)| it.value > 0.0).map(|(node, _)| node);
     if let Some((leader, wanted)) = leaders.next().zip(cluster.leader_region)

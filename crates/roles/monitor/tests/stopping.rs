@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tidewater_cluster::Report;
-use tidewater_config::{ClusterFile, Folder, HostList, NodeName};
+use tidewater_config::{Address, ClusterFile, Folder, HostList, NodeName};
 use tidewater_monitor::{Clearance, Overview, Sample, Upgrade};
 use tidewater_types::epoch::Plan;
 use tidewater_types::{Epoch, GatewayId, NodeId, ReplicaId, Shard};
@@ -186,6 +186,35 @@ fn links_that_cannot_use_bbr_are_warned_of() {
         }
         let warnings = Overview::new(&cluster, &now, &now).warnings.concat();
         assert_eq!(warnings.contains("worker-2-0 and 1 more, which cannot use BBR"), expected);
+    }
+}
+
+#[test]
+fn markets_that_one_oracle_prices_are_warned_of() {
+    for (serving, oracles, markets, expected) in
+        [(1.0, 1.0, 2.0, true), (1.0, 3.0, 2.0, false), (1.0, 1.0, 0.0, false), (0.0, 1.0, 2.0, false)]
+    {
+        let (cluster, mut now) = venue();
+        let status = &mut now.reports.get_mut(&NodeId::Executor(ReplicaId(2))).unwrap().status;
+        for (name, value) in [("serving", serving), ("oracles_counted", oracles), ("markets_open", markets)] {
+            status.add(name, &[], value);
+        }
+        let warnings = Overview::new(&cluster, &now, &now).warnings.concat();
+        assert_eq!(warnings.contains("One oracle sets every mark"), expected, "{warnings}");
+    }
+}
+
+#[test]
+fn a_public_gateway_beside_a_key_that_can_speak_for_the_oracles_is_warned_of() {
+    let (mut cluster, now) = venue();
+    let is_warned = |cluster: &ClusterFile| {
+        Overview::new(cluster, &now, &now).warnings.concat().contains("The public gateway-0 shares")
+    };
+    assert!(!is_warned(&cluster));
+    cluster.gateways[3].clients = Address::new("10.0.0.99", 7000).unwrap();
+    for host in ["10.0.0.99", "10.0.0.11", "10.0.0.20"] {
+        cluster.gateways[0].clients = Address::new(host, 7100).unwrap();
+        assert!(is_warned(&cluster), "{host}");
     }
 }
 

@@ -144,6 +144,7 @@ open_interest                The value of all long positions at their mark price
 oracle_far_markets           Open markets in which an oracle's price is far from the median
 oracle_silent_markets        Open markets that an oracle has not priced for 5 s
 oracle_slips                 Times that an oracle has taken back a far price
+oracles_counted              Oracles that count towards a majority, as each does from its first price
 outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
 members_digest               A hash of the nodes, generations and private gateways in its cluster file
 readmits_with_three          1 while so many are struck that three replicas can readmit a fourth
