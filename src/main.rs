@@ -3,6 +3,7 @@
 // These macros panic when the reader has gone.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod address_space;
 mod commands;
 mod memory;
 

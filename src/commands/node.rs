@@ -67,6 +67,10 @@ fn load_and_run(args: &Args) -> ExitCode {
         );
         return ExitCode::from(DO_NOT_RESTART);
     }
+    if let Err(error) = crate::address_space::check_for_a_node() {
+        tracing::error!("{error}");
+        return ExitCode::from(DO_NOT_RESTART);
+    }
     let path = Folder::new(&args.dir).cluster_file();
     match read_text(&path).map(|text| ClusterFile::parse(&text, &path)) {
         Ok(Ok(cluster)) => {

@@ -1,5 +1,6 @@
 //! The binary as an operator uses it, on real processes. Waits are generous, and no test times anything.
 
+mod address_space;
 mod apply;
 mod apply_midway;
 mod archives;
