@@ -12,6 +12,23 @@ use crate::support::{ALICE, Http, MARK, Venue, WebSocket, order};
 use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_command_takes_a_lost_keys_rights_its_place_and_its_login() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    for (name, grant) in [("trader", "grant trader"), ("desk", "grant desk --supervisor")] {
+        for line in [&format!("keygen {name}"), &format!("mint-agent {name}"), grant] {
+            ok(line);
+        }
+        let lost = venue.login(name, 3).await;
+        ok(&format!("revoke {name} --retire"));
+        eventually("the key is logged out", async || lost.share().await.is_err()).await;
+        assert_says(run(venue.path(), &format!("whoami --as {name}"), 2), "not registered");
+    }
+    let account = venue.login("alice", 3).await.full_account(ALICE).await.unwrap();
+    assert_eq!(account.supervisors, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_are_replaced_and_retired_on_open_sessions_too() {
     let venue = Venue::start().await;
     let ok = |line: &str| run(venue.path(), line, 0);

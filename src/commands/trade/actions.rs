@@ -170,6 +170,9 @@ pub enum Command {
         /// How far from the mark they may be closed. What is left is tried again [default: 100]
         #[arg(long, value_name = "BPS", requires = "close")]
         max_slippage_bps: Option<u16>,
+        /// The key is lost or stolen, and you minted it: also end it for good, so that it cannot log in or use your share
+        #[arg(long, conflicts_with = "key")]
+        retire: bool,
         #[command(flatten)]
         on: OnAccount,
         #[command(flatten)]
@@ -463,11 +466,18 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             let (account, expires_ms, budget) = (on.account, expires_in.map(after), budget.describe());
             Action::Grant { account, agent, markets, expires_ms, limits, budget, may_set_leverage }
         }
-        Command::Revoke { agent, on, close, max_slippage_bps, .. } => Action::Revoke {
-            account: on.account,
-            agent: session.sender_number(&agent).await?,
-            close: close.then_some(json::Close { max_slippage_bps }),
-        },
+        Command::Revoke { agent, on, close, max_slippage_bps, retire, .. } => {
+            let (agent, close) =
+                (session.sender_number(&agent).await?, close.then_some(json::Close { max_slippage_bps }));
+            let code = session
+                .send_under(Action::Revoke { account: on.account, agent, close }, key, &catalog)
+                .await?;
+            if !retire || code != ExitCode::SUCCESS {
+                return Ok(code);
+            }
+            let key = Keyed::Fresh(session.sender.client().dated_key());
+            return session.send_under(Action::RetireKey { agent }, key, &catalog).await;
+        }
         Command::LiftBreach { agent, on, .. } => {
             Action::LiftBreach { account: on.account, agent: session.sender_number(&agent).await? }
         }

@@ -105,7 +105,7 @@ pub async fn run(Args { code, on, venue }: Args) -> Result<ExitCode> {
         true => print(json!({ "trader": trader, "supervisor": supervisor }))?,
         false => print(format_args!(
             "That browser can now trade account {account} as sender {trader}, and cancel any order there as sender \
-             {supervisor}.\nIt cannot withdraw. `tidewater revoke --account {account}` with each number ends that."
+             {supervisor}.\nIt cannot withdraw. `tidewater revoke --retire --account {account}` with each number ends that."
         ))?,
     }
     Ok(ExitCode::SUCCESS)

@@ -137,8 +137,8 @@ export function AccessDialog({ site, access, onClose }: { site: Site; access: Ac
         {desk && (
           <p className="dim">
             On account {desk.account} they are senders {desk.trader.id} and {desk.supervisor.id}. The owner
-            ends each with <code>tidewater revoke</code>, which also cancels its orders. Disconnecting only
-            deletes them here, and leaves your orders open.
+            ends each with <code>tidewater revoke --retire</code>, which also cancels its orders.
+            Disconnecting only deletes them here, and leaves your orders open.
           </p>
         )}
         {access.hasKeys && (

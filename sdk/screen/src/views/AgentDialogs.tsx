@@ -222,7 +222,7 @@ export function RevokeDialog({ grant, ...props }: Props & { grant: FullGrant }) 
       <OwnersDialog {...props} title={`Revoke supervisor ${agent}`} verb="Revoke" read={read}>
         <p>
           It will no longer read this account or act on it. If it belongs to a browser, that browser is shut
-          out.
+          out. If that computer is lost, end both of its keys with <code>tidewater revoke --retire</code>.
         </p>
       </OwnersDialog>
     );
