@@ -1,5 +1,6 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use procfs::process::{Process, all_processes};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewater_types::client::fresh_key;
 
 use crate::calm::{OUTLAST_STALLS, keep_clear_of_the_hour_for, set_calm};
@@ -35,6 +36,33 @@ fn children(parent: &Running) -> Vec<Process> {
     let is_child =
         |process: &Process| process.stat().is_ok_and(|stat| stat.ppid == parent.0.id().cast_signed());
     all_processes().unwrap().flatten().filter(is_child).collect()
+}
+
+#[test]
+fn only_the_address_that_is_printed_can_authorise_a_browser_and_status_warns_of_the_one_oracle() {
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    let (_up, guide) = up(dir.path(), "--topology local --still");
+    let address = guide.iter().find_map(|line| line.strip_prefix("trading screen")).unwrap().trim();
+    let address: ureq::http::Uri = address.parse().unwrap();
+    let (origin, token) = (format!("http://{}", address.authority().unwrap()), &address.path()[1..]);
+    let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let authorise = |token: Option<&str>| {
+        let wish = json!({ "account": 0, "code": "", "token": token });
+        let request = agent.post(format!("{origin}/demo/authorise")).header("origin", &origin);
+        let mut response = request.content_type("application/json").send(wish.to_string()).unwrap();
+        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    };
+    for guess in [None, Some(""), Some(&*"0".repeat(token.len()))] {
+        assert_eq!(authorise(guess).0, 403, "{guess:?}");
+    }
+    assert!(authorise(Some(token)).1.contains("a code has 384 hex digits"));
+    for path in ["/", "/demo", "/screen/venue.json"] {
+        assert!(!get(&format!("{origin}{path}"), None).1.contains(token), "{path}");
+    }
+    let file = dir.path().join("screen-token");
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0);
+
+    await_status(dir.path(), |status| status["warnings"].to_string().contains("One oracle sets every mark"));
 }
 
 #[test]

@@ -120,17 +120,21 @@ test("the demo has room for one more browser, however many came before", async (
   }
 });
 
+test("a browser that knows only the port gets no demo account", async ({ page, venue }) => {
+  await page.goto(new URL(venue.screen).origin);
+  await expect(page.getByText("open the whole address that")).toBeVisible();
+});
+
 test("another site can neither use the demo's shortcut nor frame the screen", async ({ page, venue }) => {
   const own = new URL(venue.screen);
+  const wish = JSON.stringify({ account: 0, code: "", token: own.pathname.slice(1) });
   const status = async (method: string, path: string, headers: Record<string, string>) => {
     const asked = request(new URL(path, own), {
       method,
       headers: { "content-type": "application/json", ...headers },
     });
     return new Promise((resolve) =>
-      asked
-        .on("response", (it) => resolve(it.resume().statusCode))
-        .end(method === "POST" ? '{"account":0,"code":""}' : ""),
+      asked.on("response", (it) => resolve(it.resume().statusCode)).end(method === "POST" ? wish : ""),
     );
   };
   const rebound = `elsewhere.example:${own.port}`;

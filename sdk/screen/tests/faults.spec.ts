@@ -1,6 +1,6 @@
 /** Nothing old looks live, no order runs twice, and the page is true again afterwards. */
 
-import { mkdir, rm, writeFile } from "node:fs/promises";
+import { mkdir, readFile, rm, writeFile } from "node:fs/promises";
 
 import { expect, type Page } from "@playwright/test";
 
@@ -188,9 +188,11 @@ test("it is true again after a restart, a restore, and a new venue at its addres
 
   await venue.down();
   const port = new URL(venue.screen).port;
+  const token = await readFile(`${venue.dir}/screen-token`);
   await rm(venue.dir, { recursive: true });
   await mkdir(venue.dir);
   await writeFile(`${venue.dir}/screen-port`, port);
+  await writeFile(`${venue.dir}/screen-token`, token);
   await venue.up();
   await expect(ui.notices).toContainText("no longer takes this browser's keys");
   await ui.button("Connect").click();

@@ -114,8 +114,10 @@ async fn serve(cluster: &LocalCluster, is_still: bool, scenario: Option<Scenario
     let screen =
         plain::bind(&file.folder, screen::PORT_FILE).await.context("cannot open the screen's port")?;
     let opening = victim.map(|account| format!("/?account={account}")).unwrap_or_default();
-    let screen_url = format!("http://{}{opening}", screen.local_addr()?);
-    let demo = screen::Demo { file: file.clone(), client, accounts, story, authorising: Default::default() };
+    let token = screen::token(&file.folder).context("cannot make the screen's token")?;
+    let screen_url = format!("http://{}/{token}{opening}", screen.local_addr()?);
+    let demo =
+        screen::Demo { file: file.clone(), token, client, accounts, story, authorising: Default::default() };
     let life = life::Life::new(oracle, maker, crash);
     // Prices must go on, whether or not anybody reads what this prints.
     let (shown, page) = (file.clone(), dashboard.address()?);

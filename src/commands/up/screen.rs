@@ -1,5 +1,6 @@
 //! The trading screen of a local venue: on loopback, without TLS, and with the demo's owners ready to authorise any
-//! browser that asks. Only `up` has this code, and it refuses the folder of a deployed venue.
+//! browser that has the address which `up` prints. That holds a token, since other users of the machine can reach the port.
+//! Only `up` has this code, and it refuses the folder of a deployed venue.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,9 +18,9 @@ use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewater_client::Client;
-use tidewater_config::ClusterFile;
+use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_screen::Files;
-use tidewater_types::{AccountId, Action, SenderId};
+use tidewater_types::{AccountId, Action, Digest, SenderId};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
@@ -27,10 +28,11 @@ use super::{demo, plain};
 use crate::commands::trade::authorise::Code;
 
 pub const PORT_FILE: &str = "screen-port";
+const TOKEN_FILE: &str = "screen-token";
 /// An account may have 16 supervisors, and each browser is one.
 const MOST_BROWSERS: usize = 16;
 
-/// An account that any browser on this machine may trade.
+/// An account that any browser with the token may trade.
 #[derive(Serialize)]
 pub struct DemoAccount {
     pub name: &'static str,
@@ -40,6 +42,7 @@ pub struct DemoAccount {
 
 pub struct Demo {
     pub file: ClusterFile,
+    pub token: String,
     pub client: Client,
     pub accounts: Vec<DemoAccount>,
     /// What a scenario has last told.
@@ -48,10 +51,17 @@ pub struct Demo {
     pub authorising: Mutex<()>,
 }
 
+/// It stays the same from run to run, so that a bookmark works. Only the folder's owner can read it.
+pub fn token(folder: &Folder) -> Result<String> {
+    let secret = keys::read_or_generate(&folder.path().join(TOKEN_FILE))?;
+    Ok(hex::encode(&secret.as_bytes()[..16]))
+}
+
 pub async fn serve(listener: TcpListener, demo: Demo) -> Result<()> {
     let gateways = (0..demo.file.gateways.len()).map(|number| format!("/gateways/{number}")).collect();
     let page = tidewater_screen::router(Files::of(&demo.file), gateways, true);
     let routes = Router::new()
+        .nest_service(&format!("/{}", demo.token), page.clone())
         .route("/demo", get(describe))
         .route("/demo/authorise", post(authorise))
         .route("/gateways/{number}/v1/ws", get(pass_on))
@@ -92,12 +102,19 @@ async fn describe(State(demo): State<Arc<Demo>>) -> Json<Value> {
 struct Wish {
     account: u32,
     code: String,
+    token: Option<String>,
 }
 
 async fn authorise(
     State(demo): State<Arc<Demo>>,
     Json(wish): Json<Wish>,
 ) -> Result<(), (StatusCode, String)> {
+    // The time that a comparison of hashes takes says nothing of the token.
+    let hash = |token: &String| Digest::of(token.as_bytes());
+    if wish.token.as_ref().map(hash) != Some(hash(&demo.token)) {
+        let advice = "to trade a demo account, open the whole address that `tidewater up` prints after \"trading screen\"";
+        return Err((StatusCode::FORBIDDEN, advice.into()));
+    }
     demo.authorise(wish).await.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
 }
 

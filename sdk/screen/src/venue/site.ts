@@ -48,7 +48,8 @@ export const connect = (site: Site, patienceMs?: number): Client =>
 export const story: Source<string> = polled(1000, async () => (await readDemo()).story);
 
 export async function authoriseInDemo(account: number, code: string): Promise<void> {
-  const body = JSON.stringify({ account, code });
+  // The address that `tidewater up` prints has a token as its path.
+  const body = JSON.stringify({ account, code, token: location.pathname.split("/")[1] });
   // The server limits each of its steps, and names the one that fails.
   await ask("/demo/authorise", {
     method: "POST",
