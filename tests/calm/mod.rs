@@ -3,8 +3,8 @@
 #![allow(dead_code, reason = "each binary uses a part")]
 
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
 
 /// For a node's environment. A machine that stalls then makes the venue slow, but neither unavailable nor reopening. So
 /// the test retries nothing, and either of those fails it. A command that has it waits as long for its answers.
@@ -34,5 +34,44 @@ pub fn keep_clear_of_the_hour_for(minutes: u64) {
     let left_s = 3_600 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % 3_600;
     if left_s <= 60 * minutes {
         std::thread::sleep(Duration::from_secs(left_s));
+    }
+}
+
+/// Notes when this process is kept from running, for a test whose figures a stall would shift.
+pub struct Stalls(Arc<Mutex<Watched>>);
+
+struct Watched {
+    ran: Instant,
+    stall_ended: Option<Instant>,
+}
+
+impl Watched {
+    const LEAST_STALL: Duration = Duration::from_millis(100);
+
+    fn note_running(&mut self) {
+        let now = Instant::now();
+        if now - std::mem::replace(&mut self.ran, now) > Self::LEAST_STALL {
+            self.stall_ended = Some(now);
+        }
+    }
+}
+
+impl Stalls {
+    pub fn watch() -> Self {
+        let watched = Arc::new(Mutex::new(Watched { ran: Instant::now(), stall_ended: None }));
+        let weak = Arc::downgrade(&watched);
+        std::thread::spawn(move || {
+            while let Some(watched) = weak.upgrade() {
+                watched.lock().unwrap().note_running();
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        Self(watched)
+    }
+
+    pub fn any_within(&self, last: Duration) -> bool {
+        let mut watched = self.0.lock().unwrap();
+        watched.note_running();
+        watched.stall_ended.is_some_and(|it| it.elapsed() < last)
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use procfs::process::all_processes;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewater_cluster::Target;
 use tidewater_monitor::Dashboard;
 use tidewater_types::action::Operation;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::binary::Binary;
 use crate::cli::{key_of, run};
-use crate::support::{ALICE, BOB, MARK, Venue, order};
+use crate::support::{ALICE, BOB, MARK, Stalls, Venue, order};
 use crate::{assert_says, eventually};
 
 /// The sum of a metric over all nodes, where it has this label.
@@ -148,10 +148,10 @@ async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_burst
     let mut maker = Maker::join(&venue).await;
     // When each burst began, and the maker's counts before it.
     let mut rounds = Vec::new();
-    // The page averages over its last 5 s, which a stall shifts. So it must agree at every look of five rounds in a row.
-    let (mut agreeing_rounds, mut last_difference) = (0, String::new());
+    // The page averages over its last 5 s, which a stall shifts. So only a stall excuses a look that differs.
+    let (stalls, mut agreeing_rounds, mut last_difference) = (Stalls::watch(), 0, String::new());
     while agreeing_rounds < 5 {
-        assert!(rounds.len() < 300, "the page does not stay with the outcomes: {last_difference}");
+        assert!(rounds.len() < 300, "the machine keeps stalling: {last_difference}");
         let began = Instant::now();
         rounds.push((began, maker.ran, maker.throttled));
         maker.requote().await;
@@ -165,6 +165,10 @@ async fn the_counters_and_the_page_agree_with_the_outcomes_of_a_maker_that_burst
             if shown_part(&view).is_none_or(|shown| (shown - part).abs() >= 0.25) || part.is_nan() {
                 agreeing_rounds = 0;
                 last_difference = format!("{part:.2} was throttled: {} {}", view["holders"], view["classes"]);
+                let has_a_node_stalled = view["slow"] != json!([]) || view["ready_nodes"] != view["nodes"];
+                let is_excused =
+                    rounds.len() <= 5 || has_a_node_stalled || stalls.any_within(Duration::from_secs(7));
+                assert!(is_excused, "the page differs from the outcomes: {last_difference}");
             }
             sleep(Duration::from_millis(200)).await;
             if began.elapsed() >= Duration::from_secs(1) {

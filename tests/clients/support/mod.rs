@@ -8,7 +8,7 @@ mod room;
 mod venue;
 mod web;
 
-pub use calm::{OUTLAST_STALLS, keep_clear_of_the_hour, keep_clear_of_the_hour_for, patience_in};
+pub use calm::{OUTLAST_STALLS, Stalls, keep_clear_of_the_hour, keep_clear_of_the_hour_for, patience_in};
 pub use link::link;
 pub use room::room_for_a_venue;
 pub use venue::{ALICE, BOB, MARK, Venue, catch_up, order};

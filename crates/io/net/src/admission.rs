@@ -269,3 +269,31 @@ impl Admission {
         self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_config::{Folder, HostList};
+    use tidewater_types::ReplicaId;
+
+    use super::*;
+
+    #[test]
+    fn a_process_keeps_its_link_against_a_younger_one_for_300_ms_of_silence_and_then_takes_it_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let hosts = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/hosts.toml");
+        let mut ports = 7000..;
+        let file = HostList::load(hosts.as_ref()).unwrap();
+        let file = file.plan(&Folder::new(dir.path()), |_| Ok(ports.next().unwrap())).unwrap();
+        let start = |replica, now_us| Admission::new(&file, NodeId::Primary(ReplicaId(replica)), now_us);
+        let (mut peer, older, younger) = (start(0, 0), start(3, 0), start(3, 5_000_000));
+        let linked = |it: &Admission, greeted_us, heard_us| {
+            Some(Incumbent { credentials: it.credentials(greeted_us), greeted_us, heard_us })
+        };
+        for (now_us, verdict) in [(6_299_999, Err(Refusal::Duplicate)), (6_300_000, Ok(()))] {
+            let judged = peer.judge(&younger.credentials(now_us), linked(&older, 1_000, 6_000_000), now_us);
+            assert_eq!(judged, verdict, "{now_us}");
+        }
+        let usurper = linked(&younger, 6_300_000, 7_000_000);
+        assert_eq!(peer.judge(&older.credentials(7_000_000), usurper, 7_000_000), Ok(()));
+    }
+}
