@@ -31,3 +31,9 @@ Only its blocks are compared, since a restart forgets which copies await a secon
 
 **What it does not cover.** A mistake in rules 6's own few changes, and
 batches with a malformed end, which the copy cannot be given.
+
+## Chains' cancels and labels' fences
+
+Under rules 7, two seeds in 13 also send `CancelChains` and `FenceLabel`, both here and against the reference model. The others draw the same numbers as before, and so do all of the model's pinned seeds.
+The model agreed at once, so I planted five mistakes in the engine, and it caught each: an agent's root that is spared, a chain that is called gone though an earlier order was removed, an
+ambiguous chain that is not called so, a fence that forgets orders on their way, and one that spares queued orders.

@@ -64,8 +64,22 @@ loses nothing in any of these books. With the option it loses:
 The book is no second witness. Makers read the sources that oracles read, and in a thin book whoever gains from the slip can supply the quote,
 at no risk, since it buys below the true price.
 
-## Untried
+## Acting by the clock
 
-A pending price acts only with the next price that comes after its second. It could act by the clock, at 1.0 s. That would gain up to one gap
-between prices. It would keep the promise, though a single price that stands for a second would then move the mark. It would not save
-the long above, whose fall has stood for a second only at 1.8 s.
+A pending price acts only with the next price that comes after its second. I built the alternative, in which each seal takes the newest price to stand until now
+(`prices-act-by-the-clock.patch`), and measured the same slide with a block every 10 ms.
+
+| the fastest slide, in % a second, with a price every | 100 ms | 400 ms | 1 s |
+|---|---|---|---|
+| today | 0.8 | 0.6 | 0.45 |
+| by the clock | 0.8 | 0.8 | 0.45 |
+
+It gains only where the gap between prices does not divide a second, and the slide of 1% still outruns it. An oracle that prices every 100 ms gains as much today.
+
+We had written that it would keep the promise. That was wrong, since the venue's clock cannot tell a price that stands from a correction that is late:
+
+- A slip of 300 ms, whose correction was held up for 750 ms on its way, moved the mark by 30% and closed a sound position whole.
+- So did one wrong price of an oracle that prices once a second, when its next came 20 ms late.
+- A slip that two oracles of three had each made once became the mark.
+
+Seven tests of the guard failed, and the patch was thrown away. Whatever proves that a price has stood for a second is a later price, which is today's rule. So no remedy is left to try, and the slide is a limit of the design.

@@ -31,4 +31,17 @@ and the other `epoch_ended`. That shows only that no fix keeps all three. A curs
 | Draw the epoch by chance | 1. Heights have room for 9,000 epochs in all, so it only makes the case rarer |
 | A second, longer cursor beside the first | Nothing. It would protect only programs that take it up, such as new SDKs |
 
-These were judged by reading, and none was built. **So a fix is left:** the first, in blocks of rules 5 alone, or the last.
+The last three were judged by reading.
+
+## The first option was built, and not kept
+
+In `../../places-drawn-from-the-history.patch`, the places of a block of a later epoch start at 24 bits of its parent's hash. The rival then refuses the cursor, and the known issue's test passes. Of 64 other tests of
+the executor's past and epochs, one fails, which makes a cursor by hand. It was thrown away all the same:
+
+- **It gives a wrong answer in a far commoner case.** The protocol of 0.6.0 says that a place counts the block's records. After any restore or forced start, a program that relies on that would read the wrong record
+  with no error, as 0.6.0's own `trace` does.
+- **As built, it changes cursors that were promised for ever.** To spare old blocks, each block must say that it counts so, which takes a new record. The first block of an epoch is partly written before its epoch is known.
+- **It mends only pages.** A feed resumes from a bare height, which a rival takes just the same.
+
+The bug takes an old copy of the operator's folder, a false `--after-epoch`, and no store. It also takes a new or wiped gateway, since one that has been in the first history never enters another with the same epoch.
+**It stays open.** A whole fix names the history in every request that resumes, which is a new protocol for all three SDKs, and protects no released program.
