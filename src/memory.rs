@@ -2,17 +2,20 @@
 //!
 //! The first touch of a huge page can take several milliseconds on a virtual machine, and a burst makes
 //! every heap grow at the worst moment. So a node never gives memory back, and a spare thread touches
-//! what the allocator will hand out next. See `journal/page-faults.md`.
+//! what the allocator will hand out next. See `journal/page-faults.md`. The [reserve] covers a load that lasts.
 
 #![allow(unsafe_code)]
 
 mod allocator;
+pub mod reserve;
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 use std::{io, thread};
+
+use tidewater_flat::touch;
 
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
@@ -96,12 +99,4 @@ fn spawn(delay: Duration, work: impl FnOnce() + Send + 'static) -> io::Result<()
 fn next_address(bytes: usize) -> usize {
     let probe = black_box(Vec::<u8>::with_capacity(bytes));
     probe.as_ptr().addr()
-}
-
-/// One step at a time, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
-/// call costs only time.
-fn touch(address: usize) {
-    let start = std::ptr::without_provenance_mut(address - address % STEP_BYTES);
-    // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
-    unsafe { libc::madvise(start, STEP_BYTES, libc::MADV_POPULATE_WRITE) };
 }

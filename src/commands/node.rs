@@ -101,6 +101,7 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     // On one machine a long pace means few cores, and thirty reserves would cost more than their stalls.
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
     if cluster.pace_us <= longest_pace_us && !args.machine.frugal {
+        memory::reserve::keep(cluster, args.name.0)?;
         match args.name.0 {
             NodeId::Worker(..) | NodeId::Relay(_) => memory::stay_ahead_of_the_heap(|| 32, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(|| 150, RESTART)?,

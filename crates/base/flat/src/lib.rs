@@ -28,7 +28,7 @@ use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 pub use self::frozen::Frozen;
 use self::frozen::Saver;
 use self::region::Region;
-pub use self::region::{mapped_bytes, touch_ahead};
+pub use self::region::{mapped_bytes, touch, touch_ahead};
 
 /// Items are only ever added.
 pub struct Flat<T> {

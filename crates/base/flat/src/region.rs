@@ -10,6 +10,8 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{OnceLock, mpsc};
+use std::thread;
+use std::time::Duration;
 
 /// Of every region's start.
 pub const ALIGN: usize = 128;
@@ -22,6 +24,8 @@ const STAGGER: usize = STEP / 56 / ALIGN * ALIGN;
 const STAGGERS: usize = 16;
 
 static UNTOUCHED: OnceLock<mpsc::Sender<usize>> = OnceLock::new();
+/// How many threads are changing a mapping.
+static CHANGES: AtomicUsize = AtomicUsize::new(0);
 
 thread_local!(static MAPPED_BYTES: Cell<isize> = const { Cell::new(0) });
 
@@ -30,10 +34,28 @@ thread_local!(static MAPPED_BYTES: Cell<isize> = const { Cell::new(0) });
 pub fn touch_ahead() {
     let (sender, steps) = mpsc::channel();
     _ = UNTOUCHED.set(sender);
-    for step in steps {
-        // SAFETY: this advice changes no content, whoever has the range by now, and fails if it is unmapped.
-        unsafe { libc::madvise(ptr::without_provenance_mut(step), STEP, libc::MADV_POPULATE_WRITE) };
+    steps.into_iter().for_each(touch);
+}
+
+/// Takes the page faults of the huge page around any address. A kernel that lacks the call costs only time.
+///
+/// The kernel holds the process's memory map meanwhile, and each call that changes a mapping would wait for one more page. So
+/// no page is begun while a vector's mapping changes.
+pub fn touch(address: usize) {
+    while CHANGES.load(Relaxed) > 0 {
+        thread::sleep(Duration::from_micros(200));
     }
+    let start = ptr::without_provenance_mut(address - address % STEP);
+    // SAFETY: this advice changes no content, whoever has the range by now, and fails if it is unmapped.
+    unsafe { libc::madvise(start, STEP, libc::MADV_POPULATE_WRITE) };
+}
+
+/// Holds off [`touch`].
+fn change_mappings<R>(change: impl FnOnce() -> R) -> R {
+    CHANGES.fetch_add(1, Relaxed);
+    let result = change();
+    CHANGES.fetch_sub(1, Relaxed);
+    result
 }
 
 /// The memory that this thread's vectors have taken beside the allocator, less what it has given back.
@@ -53,7 +75,7 @@ impl Mapping {
     fn new(bytes: usize) -> Self {
         let (access, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
         // SAFETY: the mapping is new, and only its own ends are unmapped, to leave it on a boundary.
-        unsafe {
+        change_mappings(|| unsafe {
             let whole = checked(libc::mmap(ptr::null_mut(), bytes + STEP, access, flags, -1, 0), bytes);
             let before = whole.addr().get().wrapping_neg() % STEP;
             let base = whole.add(before);
@@ -61,7 +83,7 @@ impl Mapping {
             libc::munmap(base.add(bytes).as_ptr().cast(), STEP - before);
             libc::madvise(base.as_ptr().cast(), bytes, libc::MADV_HUGEPAGE);
             Self { base, bytes, touched: 0 }
-        }
+        })
     }
 
     fn enlarge(&mut self, bytes: usize) {
@@ -161,7 +183,7 @@ impl Region {
             false => MADE.fetch_add(1, Relaxed) % STAGGERS * STAGGER,
         };
         if mapping.bytes < mapped {
-            mapping.enlarge(mapped);
+            change_mappings(|| mapping.enlarge(mapped));
         }
         // SAFETY: the offset is less than a step.
         let (start, bytes) = (unsafe { mapping.base.add(offset) }, mapping.bytes - offset);

@@ -1,7 +1,7 @@
 //! Runs an executor's archivist on a thread of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 use std::time::Duration;
@@ -18,17 +18,11 @@ use tokio::sync::watch;
 
 use crate::driver::Driver;
 use crate::io_thread::IoThread;
+use crate::needs;
 use crate::shutdown::Shutdown;
 
 /// How long an ending process waits for the archivist's last writes.
 const CLOSING: Duration = Duration::from_secs(10);
-
-static RESTING_ORDERS: AtomicUsize = AtomicUsize::new(0);
-
-/// In the books of this process's executor.
-pub fn resting_orders() -> usize {
-    RESTING_ORDERS.load(Relaxed)
-}
 
 /// Wakes the archivist's thread. Its disk needs this before there is such a thread.
 pub(crate) struct Bell {
@@ -100,7 +94,8 @@ impl Machine for WithArchivist {
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let again_us = self.executor.poll(now, out)?;
         self.executor.note_time(mono_us());
-        RESTING_ORDERS.store(self.executor.resting_orders(), Relaxed);
+        needs::note_resting_orders(self.executor.resting_orders());
+        needs::note_ceiling(self.executor.ceiling_per_s());
         if self.executor.take_has_sent() {
             (self.ring)();
         }

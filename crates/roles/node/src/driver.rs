@@ -13,7 +13,7 @@ use tidewater_config::tls::NodeTls;
 use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
 use tidewater_types::epoch::{Lineage, Plan};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::Message;
+use tidewater_types::peer::{Message, ToWorker};
 use tidewater_types::{Micros, NodeId, ReplicaId, release};
 use tokio::sync::{Mutex, oneshot, watch};
 
@@ -23,7 +23,7 @@ use crate::guard::Guard;
 use crate::launcher::Receipt;
 use crate::recent::Recent;
 use crate::stop::Stop;
-use crate::{Finalize, roll_call};
+use crate::{Finalize, needs, roll_call};
 
 const MAX_REQUESTS: usize = 64;
 /// A turn may be long because its thread shares a core with so many others. Beyond that the host has stalled it, which no
@@ -247,6 +247,9 @@ impl Driver {
                 }
                 Event::Message(from, mut message) => {
                     if self.guard.admit(from, &mut message, &mut self.out) {
+                        if let Message::Worker(ToWorker::Policy(policy)) = &message {
+                            needs::note_ceiling(policy.capacity);
+                        }
                         machine.handle_message(now, from, message, &mut self.out);
                     }
                 }
@@ -325,6 +328,7 @@ impl Driver {
         status.add("refused_links_total", &[], self.net.refused_links() as f64);
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
         self.following.describe(&mut status);
+        status.add("memory_untouched_bytes", &[], needs::untouched_bytes() as f64);
         status.add("links_to_review", &[], self.net.links_to_review() as f64);
         status.add("links", &[], self.net.link_count() as f64);
         for other in ReplicaId::all().filter(|&it| Some(it) != self.node.replica()) {

@@ -18,6 +18,7 @@ mod launcher;
 mod log_queue;
 mod marks;
 mod metrics;
+mod needs;
 pub mod planning;
 mod recent;
 mod roles;
@@ -43,19 +44,20 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub use admin::Report;
-pub use archivist::resting_orders;
 pub use delivery::Delivery;
 use driver::Driver;
 use epochs::Epochs;
 pub use finalize::Finalize;
 pub use launcher::Directives;
 pub use log_queue::LogQueue;
+pub use needs::{ceiling_per_s, note_untouched, resting_orders};
 pub use recent::{RECENT, RECENT_SECONDS};
 use shutdown::Shutdown;
 pub use small_server::serve_http;
 use stop::Stop;
 pub use stop::needs_a_person;
 pub use throttles::{ThrottleQuery, Throttles};
+pub use tidewater_net::give_way;
 pub use usage::Usage;
 
 #[derive(Clone, Copy, Debug, Default)]

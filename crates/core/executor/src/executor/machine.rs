@@ -24,6 +24,11 @@ impl Executor {
         self.runner.engine.live().map_or(0, |engine| engine.resting_orders())
     }
 
+    /// The capacity that the operator has set, or 0 under the rules of an earlier engine.
+    pub fn ceiling_per_s(&self) -> u32 {
+        self.runner.engine.live().map_or(0, |engine| engine.policy().capacity)
+    }
+
     /// Sends a gateway that asks about keys all that their fates will not show.
     fn tell_again(&mut self, asker: NodeId, keys: &[(SenderId, Key)], out: &mut Outbox) {
         if let NodeId::Gateway(gateway) = asker {

@@ -137,6 +137,7 @@ markets_reduce_only          Those of the open markets that take only closing or
 markets_stale                Markets that are not halted, and lack a fresh price
 heavy_queue_bytes            Heavy senders' batches that wait at this worker for its links or the disks
 heavy_queue_wait_seconds     Time for which some have waited: for certificates, or for room in sockets or at its port
+memory_untouched_bytes       How much of its reserve of memory the process has yet to touch
 missing_batches              Committed batches that this worker has yet to fetch
 negative_equity_accounts     Accounts that owe more than they hold
 oldest_anchor                The index of the oldest anchor in the log

@@ -8,7 +8,7 @@ mod takeovers;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidewater_check::history::Resources;
@@ -117,6 +117,7 @@ fn play(
         thread::sleep(WATCHING);
     }
     let policy = conductor.set_capacity()?;
+    await_reserves(cluster);
     let injector = FaultInjector { cluster, site: &site, workload, meter };
     injector.prepare()?;
 
@@ -144,6 +145,14 @@ fn play(
     conductor.finish(|what| step(meter, what))?;
     step(meter, "stopping the venue");
     Ok(facts.save(&scratch.history)?)
+}
+
+/// A load comes to a venue that has long been running, and set-up can be over before the nodes have touched their memory.
+fn await_reserves(cluster: &LocalCluster) {
+    let began = Instant::now();
+    while largest(&cluster.statuses(), "memory_untouched_bytes") > 0 && began.elapsed() < STARTING {
+        thread::sleep(WATCHING);
+    }
 }
 
 /// Shows progress until the generators have drained, and measures the cluster over the measured time.
