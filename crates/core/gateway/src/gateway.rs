@@ -39,7 +39,7 @@ use crate::sessions::{STOPPING, Sessions};
 use crate::signatures::Signatures;
 use crate::stall_report::StallReporter;
 use crate::venue::Venue;
-use crate::watermarks::Watermarks;
+use crate::watermarks::{ReadThrough, Watermarks};
 use crate::{ConnectionId, Done, Job};
 
 pub struct Gateway {
@@ -328,11 +328,10 @@ impl Gateway {
         self.sessions.get(connection).is_some_and(|session| session.pending >= QUIET_PENDING)
     }
 
-    /// Says that all that quiet clients had sent by `at_us` has been handed over, and whether busy ones
-    /// have input `left`. Watermarks wait for it. A driver whose clients never wait for it needs neither this
-    /// nor [`Self::set_output_written`]; any other calls both as often as it can.
-    pub fn set_input_read(&mut self, at_us: Micros, left: bool) {
-        self.watermarks.input_read(at_us, left);
+    /// Says how much has been handed over of what clients had sent by `looked_us`. Watermarks wait for it. A driver whose clients
+    /// never wait for it needs neither this nor [`Self::set_output_written`]; any other calls both as often as it can.
+    pub fn set_input_read(&mut self, looked_us: Micros, read: ReadThrough) {
+        self.watermarks.input_read(looked_us, read);
     }
 
     /// Says for about how long the input that is handed over next has lain unread, if that is known. It is only shown.
@@ -349,9 +348,10 @@ impl Gateway {
         self.copies.tally.stages.add(Stage::Reply, class, took_us);
     }
 
-    /// Says that the replies so far were written by `at_us`. Returns when `poll` is due for a watermark.
-    pub fn set_output_written(&mut self, at_us: Micros) -> Option<Micros> {
-        self.watermarks.announced(at_us);
+    /// Says that the short replies so far were written by `at_us`, but for those from `unwritten_us` on. Returns when `poll` is
+    /// due for a watermark.
+    pub fn set_output_written(&mut self, at_us: Micros, unwritten_us: Option<Micros>) -> Option<Micros> {
+        self.watermarks.announced(at_us, unwritten_us.unwrap_or(Micros::MAX));
         self.watermarks.due_us()
     }
 

@@ -43,6 +43,7 @@ mod watermarks;
 pub use gateway::Gateway;
 pub use jobs::{Done, Job};
 pub use sessions::ConnectionId;
+pub use watermarks::ReadThrough;
 
 /// Its order depends only on what was done to it, so a simulated run can be replayed.
 type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;

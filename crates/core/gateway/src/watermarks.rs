@@ -11,6 +11,8 @@ use crate::ConnectionId;
 /// the news to reach it, and for what it sent just before to reach the gateway. Where the pace is long,
 /// machines are slow and look at their sockets seldom, so it is at least a pace and a half.
 const IN_TRANSIT_US: Micros = 3_000;
+/// How long a watermark waits for a gateway that cannot keep up even with its quiet clients: once to write to them, and once to read.
+const QUIET_US: Micros = 20_000;
 /// How much longer a watermark waits for the unread input of a burst that is being admitted. It is less than
 /// any worker's patience.
 const UNREAD_US: Micros = 50_000;
@@ -28,18 +30,31 @@ const AFTER_LOGIN_US: Micros = 300_000;
 const RETURN_US: Micros = 5_000_000;
 const CROWD: usize = 32;
 
+/// Up to when all that clients had sent has been handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadThrough {
+    pub quiet_us: Micros,
+    /// For connections with many copies that are all being admitted.
+    pub busy_us: Micros,
+}
+
+impl ReadThrough {
+    pub fn all(at_us: Micros) -> Self {
+        Self { quiet_us: at_us, busy_us: at_us }
+    }
+}
+
 #[derive(Default)]
 pub struct Watermarks {
     transit_us: Micros,
     released: Height,
     /// The newest block, until its header is at hand for the clients that follow headers.
     headless: Option<Height>,
-    /// The newest block that clients have not been sent word of yet.
-    unannounced: Option<Height>,
+    /// The blocks that clients have not been sent word of yet, and since when that has waited to be written.
+    unannounced: VecDeque<(Height, Micros)>,
     /// Announced blocks, and when each may be marked.
     waiting: VecDeque<(Height, Micros)>,
-    read_at_us: Option<Micros>,
-    unread_input: bool,
+    read: Option<ReadThrough>,
     /// Mints whose proofs are being checked: each one's name, the block that it came at, and until when it is waited for.
     mints: VecDeque<((ConnectionId, u32), Height, Micros)>,
     logins: usize,
@@ -53,8 +68,10 @@ impl Watermarks {
         Self { transit_us: IN_TRANSIT_US.max(pace_us * 3 / 2), ..Self::default() }
     }
 
-    pub fn input_read(&mut self, at_us: Micros, left: bool) {
-        (self.read_at_us, self.unread_input) = (Some(at_us), left);
+    /// The driver looked at every connection at `looked_us`.
+    pub fn input_read(&mut self, looked_us: Micros, read: ReadThrough) {
+        let quiet_us = read.quiet_us.clamp(looked_us.saturating_sub(QUIET_US), looked_us);
+        self.read = Some(ReadThrough { quiet_us, ..read });
     }
 
     pub fn logged_in(&mut self, now_us: Micros, senders: usize) {
@@ -80,41 +97,47 @@ impl Watermarks {
         self.mints.retain(|&((connection, _), ..)| !is_closed(connection));
     }
 
-    pub fn published(&mut self, height: Height) {
-        self.unannounced = self.headless.replace(height).or(self.unannounced);
+    pub fn published(&mut self, now_us: Micros, height: Height) {
+        self.unannounced.extend(self.headless.replace(height).map(|before| (before, now_us)));
     }
 
     /// Clients count from the newest header that they have, and after a change of executor that may have to be
     /// fetched. Its watermark waits for that, until the next block at most.
-    pub fn await_header(&mut self, is_owed: impl FnOnce(Height) -> bool) {
-        self.unannounced = self.headless.take_if(|height| !is_owed(*height)).or(self.unannounced);
+    pub fn await_header(&mut self, now_us: Micros, is_owed: impl FnOnce(Height) -> bool) {
+        self.unannounced.extend(self.headless.take_if(|height| !is_owed(*height)).map(|it| (it, now_us)));
     }
 
-    /// The replies so far have gone out, so what was published is on its way to the clients.
-    pub fn announced(&mut self, now_us: Micros) {
+    /// Short replies from before `unwritten_us` have gone out, so what was published before then is on its way to the clients.
+    pub fn announced(&mut self, now_us: Micros, unwritten_us: Micros) {
         let transit_us = self.transit_us.max(if now_us < self.returning_until_us { RETURNING_US } else { 0 });
         let transit_us = transit_us.max(if now_us < self.behind_until_us { BEHIND_TRANSIT_US } else { 0 });
-        self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + transit_us)));
+        let has_left = |&mut (_, since_us): &mut (Height, Micros)| {
+            since_us < unwritten_us || now_us >= since_us + QUIET_US
+        };
+        while let Some((height, _)) = self.unannounced.pop_front_if(has_left) {
+            self.waiting.push_back((height, now_us + transit_us));
+        }
     }
 
     /// The watermark to send after the copies of this turn.
     pub fn release(&mut self, now_us: Micros) -> Height {
-        if self.read_at_us.is_none() {
-            self.announced(now_us);
+        if self.read.is_none() {
+            self.announced(now_us, Micros::MAX);
         }
-        let read_at_us = self.read_at_us.unwrap_or(now_us);
-        if now_us > read_at_us + BEHIND_US {
+        let ReadThrough { quiet_us, busy_us } = self.read.unwrap_or(ReadThrough::all(now_us));
+        if now_us > quiet_us + BEHIND_US {
             self.behind_until_us = now_us + KEPT_UP_US;
         }
-        while self.due_us().is_some_and(|due_us| due_us <= read_at_us) {
-            self.released = self.waiting.pop_front().expect("a watermark is due").0;
+        let through_us = quiet_us.min(busy_us.max(quiet_us.saturating_sub(UNREAD_US)));
+        while let Some((height, _)) = self.waiting.pop_front_if(|&mut (_, due_us)| due_us <= through_us) {
+            self.released = height;
         }
         while self.mints.pop_front_if(|&mut (.., until_us)| until_us <= now_us).is_some() {}
         self.mints.front().map_or(self.released, |&(_, arrived, _)| arrived.min(self.released))
     }
 
     pub fn due_us(&self) -> Option<Micros> {
-        self.waiting.front().map(|&(_, at_us)| at_us + if self.unread_input { UNREAD_US } else { 0 })
+        self.waiting.front().map(|&(_, at_us)| at_us)
     }
 }
 
@@ -126,11 +149,11 @@ mod tests {
     fn a_gateway_that_has_been_behind_allows_its_clients_longer_to_hear_of_a_block() {
         let mut watermarks = Watermarks::new(1_000);
         let mut wait_us = |now_us, behind_us| {
-            watermarks.input_read(now_us - behind_us, false);
+            watermarks.input_read(now_us, ReadThrough::all(now_us - behind_us));
             watermarks.release(now_us);
-            watermarks.published(Height(now_us));
-            watermarks.await_header(|_| false);
-            watermarks.announced(now_us);
+            watermarks.published(now_us, Height(now_us));
+            watermarks.await_header(now_us, |_| false);
+            watermarks.announced(now_us, Micros::MAX);
             watermarks.due_us().unwrap() - now_us
         };
         assert_eq!(wait_us(100_000, 5_000), IN_TRANSIT_US);
@@ -139,12 +162,42 @@ mod tests {
         assert_eq!(wait_us(800_000, 0), IN_TRANSIT_US);
     }
 
+    /// When the watermark of a block that is published at 100 ms is released, if replies, quiet input and busy input always wait so long.
+    fn released_after_ms([write_us, quiet_us, busy_us]: [Micros; 3]) -> Micros {
+        let mut watermarks = Watermarks::new(1_000);
+        watermarks.published(100_000, Height(1));
+        watermarks.await_header(100_000, |_| false);
+        let is_released = |ms: &Micros| {
+            let now_us = 100_000 + 1_000 * ms;
+            watermarks
+                .input_read(now_us, ReadThrough { quiet_us: now_us - quiet_us, busy_us: now_us - busy_us });
+            let released = watermarks.release(now_us);
+            watermarks.announced(now_us, now_us - write_us + 1);
+            released == Height(1)
+        };
+        (0..).find(is_released).unwrap()
+    }
+
+    #[test]
+    fn queues_that_are_never_empty_hold_a_watermark_only_for_as_long_as_they_take_to_pass() {
+        assert_eq!(released_after_ms([0, 0, 0]), 3);
+        assert_eq!(released_after_ms([2_000, 1_000, 0]), 2 + 3 + 1);
+        assert_eq!(released_after_ms([2_000, 1_000, 4_000]), 2 + 3 + 4);
+    }
+
+    #[test]
+    fn no_queue_holds_a_watermark_beyond_its_limit() {
+        assert_eq!(released_after_ms([90_000, 0, 0]), 20 + 3);
+        assert_eq!(released_after_ms([0, 90_000, 0]), 25 + 20);
+        assert_eq!(released_after_ms([0, 0, 90_000]), 3 + 50);
+    }
+
     #[test]
     fn a_watermark_waits_for_a_header_that_clients_are_owed_but_not_beyond_the_next_block() {
         let mut watermarks = Watermarks::new(1_000);
         let mut turn = |now_us, published: Option<u64>, is_owed| {
-            published.inspect(|&height| watermarks.published(Height(height)));
-            watermarks.await_header(|_| is_owed);
+            published.inspect(|&height| watermarks.published(now_us, Height(height)));
+            watermarks.await_header(now_us, |_| is_owed);
             watermarks.release(now_us);
             watermarks.release(now_us + IN_TRANSIT_US).0
         };

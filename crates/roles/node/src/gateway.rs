@@ -16,7 +16,7 @@ mod timed_replies;
 mod unread;
 
 use tidewater_config::{ClusterFile, tls};
-use tidewater_gateway::Gateway;
+use tidewater_gateway::{Gateway, ReadThrough};
 use tidewater_net::{listen, mono_us};
 use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, Micros, NodeId};
@@ -28,9 +28,6 @@ use self::public_certificate::PublicCertificate;
 use self::sockets::Sockets;
 use crate::shutdown::Shutdown;
 use crate::{Driver, Options};
-
-/// How long watermarks wait for a gateway that cannot keep up even with its quiet clients.
-const MAX_WATERMARK_DELAY_US: Micros = 20_000;
 
 pub(crate) fn run(
     cluster: &ClusterFile,
@@ -83,14 +80,12 @@ pub(crate) fn run(
         tidewater_hyperliquid::router(bridge).merge(tidewater_screen::router_of_gateway(cluster, id)),
     )?;
 
-    let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
+    let mut deadline_us = 0;
     loop {
         // Whatever a client had sent by this time, the wait reports.
-        let read_at_us = mono_us();
-        if !sockets.has_quiet_output() || read_at_us >= written_us + MAX_WATERMARK_DELAY_US {
-            written_us = read_at_us;
-            deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
-        }
+        let looked_us = mono_us();
+        let marks_us = gateway.set_output_written(looked_us, sockets.unwritten_since_us());
+        deadline_us = marks_us.unwrap_or(Micros::MAX).min(deadline_us);
         let now = driver.wait(&mut gateway, deadline_us)?;
         if own.has_changed()? {
             public.set_own(own.borrow_and_update().clone());
@@ -100,11 +95,8 @@ pub(crate) fn run(
         sockets.notice(now, driver.net.unseen_since_us(), driver.net.ready());
         let (unread, unbridged) = (sockets.read(now, mono_us, &mut gateway), bridged.read(now, &mut gateway));
         bridged.relieve(now.mono_us, api.lag_us(), &mut gateway);
-        if !sockets.has_quiet_input() {
-            caught_up_us = read_at_us;
-        }
-        let busy = unbridged || sockets.has_busy_input(&mut gateway);
-        gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_WATERMARK_DELAY_US)), busy);
+        let read = sockets.read_through(&mut gateway);
+        gateway.set_input_read(looked_us, if unbridged { ReadThrough { busy_us: 0, ..read } } else { read });
         pool.finished().for_each(|done| gateway.handle_done(now, done));
 
         let is_drained = drain.poll(now.mono_us, &mut gateway, &api);

@@ -116,7 +116,7 @@ impl Gateway {
 
     fn publish(&mut self, now: Now, height: Height) {
         if self.venue.publish(now, height) {
-            self.watermarks.published(height);
+            self.watermarks.published(now.mono_us, height);
             self.copies.block_published();
             self.sessions.block_published(height);
         }
@@ -351,7 +351,7 @@ impl Machine for Gateway {
         self.sessions.dismiss_silent(now_us);
         self.refuse_withheld(now);
 
-        self.watermarks.await_header(|height| self.feeds.owes_header(height));
+        self.watermarks.await_header(now_us, |height| self.feeds.owes_header(height));
         let watermark = self.watermarks.release(now_us);
         let repeat_us = self.repeats.every_us(self.venue.block_gap_us(now_us));
         let (copies, mut cx) = self.copies(now);

@@ -1,6 +1,7 @@
 //! What becomes of a copy while no node fails.
 
 use tidewater_gateway::ConnectionId;
+use tidewater_gateway::ReadThrough;
 use tidewater_gateway::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER, MAX_RETRIES};
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Reply, Request, Verdict};
@@ -368,12 +369,12 @@ fn a_watermark_counts_from_when_its_block_was_written_to_clients() {
     let mut rig = Rig::new();
     rig.run_ms(5);
     let before = rig.watermarks[&worker(0)];
-    rig.gateway.set_input_read(rig.now.mono_us, false);
+    rig.gateway.set_input_read(rig.now.mono_us, ReadThrough::all(rig.now.mono_us));
     rig.run_ms(9);
-    let due_us = rig.gateway.set_output_written(rig.now.mono_us).unwrap();
+    let due_us = rig.gateway.set_output_written(rig.now.mono_us, None).unwrap();
     rig.run_ms(2);
     for (read_at_us, watermark) in [(due_us - 1, before), (due_us, Some(rig.height()))] {
-        rig.gateway.set_input_read(read_at_us, false);
+        rig.gateway.set_input_read(read_at_us, ReadThrough::all(read_at_us));
         rig.settle();
         assert_eq!(rig.watermarks[&worker(0)], watermark);
     }
@@ -384,9 +385,9 @@ fn a_watermark_gives_clients_longer_where_the_pace_is_long() {
     for (pace_us, transit_us) in [(1_000, 3_000), (2_000, 3_000), (8_000, 12_000)] {
         let mut rig = Rig::with(None, pace_us);
         rig.run_ms(25);
-        rig.gateway.set_input_read(rig.now.mono_us + 20_000, false);
+        rig.gateway.set_input_read(rig.now.mono_us + 20_000, ReadThrough::all(rig.now.mono_us + 20_000));
         rig.run_ms(10);
-        assert_eq!(rig.gateway.set_output_written(rig.now.mono_us), Some(rig.now.mono_us + transit_us));
+        assert_eq!(rig.gateway.set_output_written(rig.now.mono_us, None), Some(rig.now.mono_us + transit_us));
     }
 }
 
@@ -403,7 +404,7 @@ fn a_watermark_trails_its_block_and_waits_50_ms_for_unread_input() {
     rig.run_ms(7);
     let mut watermarks = Vec::new();
     for _ in 0..54 {
-        rig.gateway.set_input_read(rig.now.mono_us + 1000, true);
+        rig.gateway.set_input_read(rig.now.mono_us + 1000, ReadThrough { quiet_us: Micros::MAX, busy_us: 0 });
         rig.run_ms(1);
         watermarks.push(marked(&rig) - height);
     }

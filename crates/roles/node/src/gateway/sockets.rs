@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustls::ServerConfig;
-use tidewater_gateway::{ConnectionId, Gateway};
+use tidewater_gateway::{ConnectionId, Gateway, ReadThrough};
 use tidewater_net::{Readiness, TlsStream, Wake};
 use tidewater_types::client::{Reply, Update, Verdict};
 use tidewater_types::machine::Now;
@@ -239,14 +239,14 @@ impl Sockets {
         queue.front().and_then(|(id, _)| self.clients.get(id)).inspect(|next| next.stream.prefetch());
     }
 
-    /// Whether a socket that has become readable has not had its first read yet.
-    pub fn has_quiet_input(&self) -> bool {
-        !self.readers[FIRST].is_empty()
-    }
-
-    /// Whether a connection whose many copies are all being admitted has input left.
-    pub fn has_busy_input(&self, gateway: &mut Gateway) -> bool {
-        self.readers[SECOND].iter().any(|&(id, _)| gateway.is_busy(id))
+    /// When the oldest input that waits may have come. A full gateway's queues are seldom empty, however quickly they move.
+    pub fn read_through(&self, gateway: &mut Gateway) -> ReadThrough {
+        let since_us = |(id, _): &(ConnectionId, Micros)| Some(self.clients.get(id)?.arrivals.since_us());
+        let busy = self.readers[SECOND].iter().filter(|&&(id, _)| gateway.is_busy(id));
+        ReadThrough {
+            quiet_us: self.readers[FIRST].iter().find_map(since_us).unwrap_or(Micros::MAX),
+            busy_us: busy.filter_map(since_us).min().unwrap_or(Micros::MAX),
+        }
     }
 
     fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) {
@@ -375,9 +375,9 @@ impl Sockets {
         self.writers[..GATHERING].iter().any(|queue| !queue.is_empty())
     }
 
-    /// Whether a short reply, such as word of a new block, has not been written yet.
-    pub fn has_quiet_output(&self) -> bool {
-        !self.writers[FIRST].is_empty()
+    /// Since when the oldest short reply has waited, such as word of a new block.
+    pub fn unwritten_since_us(&self) -> Option<Micros> {
+        self.writers[FIRST].front().map(|&(_, since_us)| since_us)
     }
 
     fn write_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) {

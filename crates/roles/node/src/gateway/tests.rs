@@ -435,7 +435,7 @@ fn a_short_reply_is_written_in_the_same_turn_as_a_long_one_before_it() {
     (0..10_000).for_each(|_| server.sockets.send(server.now, ConnectionId(1), &pong));
     server.sockets.send(server.now, ConnectionId(2), &pong);
     server.sockets.write(server.now, ticking(server.call_us), &mut server.gateway);
-    assert!(!server.sockets.has_quiet_output());
+    assert_eq!(server.sockets.unwritten_since_us(), None);
     while quiet.read().unwrap().is_empty() {}
 }
 
@@ -448,7 +448,7 @@ fn a_trader_is_answered_ahead_of_many_visitors_and_no_block_waits_for_them() {
     let answer = Reply::Answer { id: 0, answer: Answer::Markets(Vec::new()) };
     (1..=400).for_each(|id| server.sockets.send(server.now, ConnectionId(id), &answer));
     server.sockets.write(server.now, ticking(server.call_us), &mut server.gateway);
-    assert!(!server.sockets.has_quiet_output());
+    assert_eq!(server.sockets.unwritten_since_us(), None);
     while !clients[399].read().unwrap().contains(&answer) {}
     while clients[398].read().unwrap().is_empty() {
         server.turn();

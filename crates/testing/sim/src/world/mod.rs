@@ -12,6 +12,7 @@ mod volume;
 
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
+use tidewater_gateway::ReadThrough;
 use tidewater_types::clock::ClockState;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
@@ -295,7 +296,7 @@ impl<'a> World<'a> {
         let Some(program) = &mut node.program else { return Ok(()) };
         let last_poll_us = std::mem::replace(&mut node.polled_us, now.mono_us);
         if let (Program::Gateway(gateway), true) = (&mut *program, self.scenario.gateways_time_their_input) {
-            gateway.set_input_read(last_poll_us, false);
+            gateway.set_input_read(last_poll_us, ReadThrough::all(last_poll_us));
         }
         std::mem::swap(self.outbox.queues_mut(), &mut self.send_queues[index]);
         self.outbox.set_turn_us(self.efforts[index].turn_us);
@@ -380,7 +381,7 @@ impl<'a> World<'a> {
         let busy = !jobs.is_empty();
         jobs.into_iter().for_each(|job| gateway.handle_done(now, job.run()));
         if self.scenario.gateways_time_their_input
-            && let Some(due_us) = gateway.set_output_written(now.mono_us)
+            && let Some(due_us) = gateway.set_output_written(now.mono_us, None)
         {
             self.poll_by(now_us + due_us.saturating_sub(now.mono_us).max(20), index);
         }
