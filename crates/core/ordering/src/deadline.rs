@@ -65,9 +65,11 @@ impl Deadline {
             self.unmade_at_age_us = age_us;
         }
         match self.needed_at_age_us.unwrap_or(age_us) {
-            // Nor while they wait for executors that are behind.
+            // Nor while they wait for executors that are behind. Busy gateways then get what time the promise leaves.
             waited_us if self.unmade_at_age_us > waited_us + round_trip_us => {
-                longest_us.max(self.unmade_at_age_us + (longest_us / 2).max(2 * round_trip_us))
+                let in_time_us = (timers.stall_us() - slowed_us).saturating_sub(round_trip_us);
+                let ample_us = (self.unmade_at_age_us + longest_us / 2).min(in_time_us);
+                longest_us.max(ample_us).max(self.unmade_at_age_us + 2 * round_trip_us)
             }
             waited_us if waited_us > round_trip_us => longest_us.max(waited_us + 2 * round_trip_us),
             _ => longest_us,

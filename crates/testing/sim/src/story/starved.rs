@@ -105,3 +105,22 @@ fn blocks_do_not_stop_again_after_three_return_on_old_disks_and_a_fourth_from_a_
         expect_no_stall(world, traders, 2_000 * MS, |_| {});
     });
 }
+
+/// A watermark then takes longer to come round than one block may last, so two blocks must share that time.
+#[test]
+fn executors_that_fall_a_third_of_a_second_behind_stall_no_block() {
+    tell(6, |Story { world, .. }, traders| {
+        trade(world, traders, 100, 2);
+        let (began_us, newest) = (world.now_us(), std::cell::Cell::new(world.witness.newest));
+        expect_no_stall(world, traders, 3_000 * MS, |world| {
+            let lag_us = ((world.now_us() - began_us) / 3).min(330 * MS);
+            for replica in ReplicaId::all() {
+                let [primary, executor] =
+                    [NodeId::Primary, NodeId::Executor].map(|it| world.index(it(replica)));
+                world.network.path(primary, executor).lag = (lag_us, Micros::MAX);
+            }
+            let gap_us = (world.witness.newest.time - newest.replace(world.witness.newest).time) * MS;
+            assert!(gap_us < STALLED_US, "seed {}: a block lasted {gap_us} us", world.scenario.seed);
+        });
+    });
+}
