@@ -103,6 +103,15 @@ impl Population {
         self.rate_per_s(member) + rates.fold(0.0, f64::max) / senders
     }
 
+    /// How many messages the sender can be expected to send, with an equal part of its group's bursts.
+    pub fn expected_messages(&self, member: Member) -> f64 {
+        let group = self.group(member);
+        let bursts = self.workload.bursts().filter(|(_, burst)| burst.group == member.group);
+        self.rate_per_s(member) * self.workload.duration_us as f64 / 1e6
+            + f64::from(group.resting_each)
+            + bursts.map(|(_, burst)| f64::from(burst.messages)).sum::<f64>() / f64::from(group.senders)
+    }
+
     /// The markets that the sender trades, busiest first.
     pub fn markets(&self, member: Member) -> Vec<MarketId> {
         let (markets, each) = (self.workload.venue.markets, self.group(member).markets_each);

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
+use std::thread;
 
 use anyhow::{Result, bail, ensure};
 use tidewater_check::history::Recorder;
@@ -54,6 +55,8 @@ impl Driver {
         recorder: Recorder,
         published: Arc<Mutex<Progress>>,
     ) -> Result<Self> {
+        recorder
+            .reserve(thread_load.members.iter().map(|&it| shared.population.expected_messages(it)).sum())?;
         let groups = &shared.population.workload.groups;
         let policies = groups.iter().map(|group| group.retry).chain([Some(INSIST)]);
         let ledger = Ledger::new(policies, (thread_load.peak_per_s as usize).clamp(1 << 16, 1 << 22));
@@ -167,6 +170,10 @@ impl Driver {
         loop {
             let urgent = self.connections.has_work() || !self.to_hang_up.is_empty();
             let deadline_us = (now_us + turn_us).max(if urgent { 0 } else { wanted_us });
+            // A thread that is woken by every reply costs the gateways a tenth of their time, which a client elsewhere would not.
+            if deadline_us == now_us + turn_us && !self.connections.has_unread() {
+                thread::sleep(clock::until(deadline_us));
+            }
             self.connections.wait(deadline_us)?;
             self.connections.read(deadline_us.max(clock::now_us() + reading_us))?;
             if clock::now_us() >= deadline_us {

@@ -8,6 +8,8 @@ use tidewater_types::block::Block;
 use super::stream::Writer;
 use super::{BLOCKS_EXTENSION, CopyId, EVENTS_EXTENSION, Event, Sent, Stream};
 
+const BYTES_PER_COPY: f64 = 130.0;
+
 /// Records what one thread's connections send and receive.
 pub struct Recorder {
     writer: Writer,
@@ -22,6 +24,11 @@ impl Recorder {
 
     pub fn in_memory() -> Self {
         Self { writer: Writer::in_memory(), copies: 0 }
+    }
+
+    /// Makes room for so many copies and their replies.
+    pub fn reserve(&self, copies: f64) -> io::Result<()> {
+        self.writer.reserve((copies * BYTES_PER_COPY) as u64)
     }
 
     /// Records a copy. Ids count up from 0, so they can serve as the ids on the wire.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::fs::FallocateFlags;
 use tidewater_types::codec;
 
 use super::{VERSION, in_file, invalid, require_version};
@@ -90,6 +91,15 @@ impl Writer {
             queue.iter().try_for_each(|frame| frame.serialize(&mut file))
         })?;
         Ok(Self { frame: Vec::new(), sink: Sink::File { path, frames, thread } })
+    }
+
+    /// Has the file system find room now. In memory that takes fresh pages, which would cost a burst a core or two.
+    pub fn reserve(&self, bytes: u64) -> io::Result<()> {
+        let Sink::File { path, .. } = &self.sink else { return Ok(()) };
+        let file = File::options().write(true).open(path).map_err(|error| in_file(path, error))?;
+        // A failure costs only time.
+        _ = rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes);
+        Ok(())
     }
 
     #[inline]

@@ -166,6 +166,10 @@ impl Connections {
         !self.to_write.is_empty() || !self.connected.1.is_empty()
     }
 
+    pub fn has_unread(&self) -> bool {
+        !self.to_read.is_empty()
+    }
+
     /// Sleeps until a socket is ready or `deadline_us`, unless one is ready already.
     pub fn wait(&mut self, deadline_us: Micros) -> Result<()> {
         let deadline_us = if self.to_read.is_empty() { clock::to_mono_us(deadline_us) } else { 0 };
