@@ -13,7 +13,7 @@ const SMALL_ARENA_KIB: libc::c_long = 64 << 10;
 /// A primary of a venue with no customers needs about half of this.
 const LEAST_MIB: u64 = 512;
 
-fn limit_mib() -> Option<u64> {
+pub fn limit_mib() -> Option<u64> {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: libc::RLIM_INFINITY };
     // SAFETY: it only fills that struct.
     unsafe { libc::getrlimit(libc::RLIMIT_AS, &raw mut limit) };

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use std::{io, thread};
 
-use nix::sys::resource::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tidewater_config::ClusterFile;
 use tidewater_types::NodeId;
@@ -59,7 +58,7 @@ fn room_bytes() -> u64 {
     let group = system.process(me).and_then(|it| it.cgroup_limits());
     let limits = [
         group.map(|it| it.total_memory.saturating_sub(it.rss)),
-        getrlimit(Resource::RLIMIT_AS).ok().map(|(soft, _)| soft),
+        crate::address_space::limit_mib().map(|mib| mib << 20),
     ];
     limits.into_iter().flatten().fold(system.available_memory(), u64::min)
 }
