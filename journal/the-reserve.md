@@ -29,6 +29,24 @@ archive still grew by 0.30 MB a second. So that room does not count, and it grow
 
 Empty blocks still take room, about 0.05 MB a second in the same test. So the reserve lasts for hours, and not for ever.
 
+## A crowd
+
+A low capacity [did not bind quiet holders](bugs/history/quiet-holders-used-the-reserve.md), since each keeps its floor. A worker cannot tell a cancel of nothing from a real one, so some rule must choose
+1,000 a second from as many as 550,000 holders. Only the last of these was built.
+
+| option | why not |
+|---|---|
+| Suspend the floors | A holder's row lasts 0.8 s, so each message of a quiet holder would still be its first |
+| Pass copies by lot | With 150,000 a second offered, one real cancel would need 150 tries |
+| One message for each holder in each round | The first round lets the whole crowd in at once, and a maker could never send two cancels together |
+| A bucket at each worker, with a seventh of the rate | A venue whose clients use one gateway would get a seventh |
+| **Each offered copy earns its part of the budget, and a holder may overdraw by less the more it has lately had** | Chosen |
+
+The workers' earnings add up to the budget wherever the copies come, since each knows what the whole venue is offered. The depth of the overdraft falls with the logarithm of what the holder has passed, which
+fades over a minute. So one rule ranks twenty makers that pass 50 a second each, and a crowd whose turns are nine minutes apart. Each class has its own account, so a rejected order does not use up a holder's turn to cancel.
+
+A cancel that removes an order raises the capacity for everybody, but does not give its own holder its turn back. That would need the engine to tell workers whose cancels were real.
+
 ## The node's own writers
 
 | writer | with no room |

@@ -30,6 +30,7 @@ mod shedder;
 mod tally;
 mod throttled;
 mod transit;
+mod trickle;
 mod window;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,7 @@ use restrictions::Restrictions;
 pub use shedder::Shedder;
 use throttled::Throttled;
 pub use transit::Transit;
+use trickle::Trickle;
 
 /// A smaller share gets no ration.
 const LEAST_RATIONED_PER_S: f64 = 300.0;
@@ -90,6 +92,8 @@ pub struct Admission {
     cutting: (Micros, f64),
     is_limiting: bool,
     restrictions: Restrictions,
+    /// By class, while the policy is strict.
+    trickles: Option<Box<[Trickle; 4]>>,
     outgoing: Outgoing,
     peers: [Peer; REPLICAS],
     siblings: BTreeMap<Shard, (Micros, Demand)>,
@@ -115,6 +119,7 @@ impl Admission {
             cutting: Default::default(),
             is_limiting: false,
             restrictions: Restrictions::default(),
+            trickles: None,
             outgoing: Outgoing::default(),
             peers: Default::default(),
             siblings: BTreeMap::new(),
@@ -127,6 +132,11 @@ impl Admission {
     /// Capacity and budgets apply from the next step, and a weight within half a second.
     pub fn set_policy(&mut self, policy: &Policy) {
         self.forecast.policy.clone_from(policy);
+    }
+
+    /// Says whether the capacity binds even the holders that keep to their floors, as it does with nearly full disks.
+    pub fn set_strict(&mut self, is_strict: bool) {
+        self.trickles = is_strict.then(|| self.trickles.take().unwrap_or_default());
     }
 
     /// Holds each of these holders to so many messages a second in the classes `make` and `take` together.
@@ -165,7 +175,11 @@ impl Admission {
         self.wake(now_us);
         // What a restriction refuses is no demand, since no level would admit it.
         let verdict = self.restrictions.check(now_us, &offer).and_then(|is_restricted| {
-            let admitted = self.judge(now_us, &offer)?;
+            let mut verdict = self.judge(now_us, &offer);
+            if self.trickles.is_some() {
+                verdict = self.judge_strictly(now_us, &offer, verdict);
+            }
+            let admitted = verdict?;
             if is_restricted {
                 self.restrictions.charge(now_us, offer.holder, Some(offer.sender), offer.cost);
                 self.outgoing.usage.add_restricted(&offer);
@@ -227,6 +241,34 @@ impl Admission {
         Ok(if is_heavy { Admitted::Heavy } else { Admitted::Light })
     }
 
+    /// Lets a copy earn its part of the budget. Returns its class's [`Trickle`], if that holds anything back.
+    fn earn(&mut self, offer: &Offer) -> Option<&mut Trickle> {
+        let (forecast, class) = (&self.forecast, offer.class as usize);
+        let trickle = &mut self.trickles.as_mut().filter(|_| forecast.classes[class].is_overloaded)?[class];
+        if !offer.is_pull && !offer.is_repeat {
+            trickle.earn(
+                f64::from(offer.cost) * forecast.admitted_per_s[class]
+                    / forecast.offered_per_s[class].max(1.0),
+            );
+        }
+        Some(trickle)
+    }
+
+    #[cold]
+    fn judge_strictly(
+        &mut self,
+        now_us: Micros,
+        offer: &Offer,
+        verdict: Result<Admitted, Throttle>,
+    ) -> Result<Admitted, Throttle> {
+        let weight = self.forecast.policy.weight(offer.holder);
+        let Some(trickle) = self.earn(offer) else { return verdict };
+        let admitted = verdict?;
+        let passes = tidewater_shares::is_exempt(offer.sender, offer.class)
+            || trickle.pass(now_us, offer.holder, weight, offer.cost);
+        passes.then_some(admitted).ok_or(Throttle { rate_per_s: 1, retry_after_ms: 1_000, ration_per_s: 0 })
+    }
+
     /// Counts copies that a gateway's [`Shedder`] refused, and returns the terms on which it should go on.
     pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) -> Ration {
         self.wake(now_us);
@@ -238,6 +280,7 @@ impl Admission {
         rows.note_throttle(now_us);
         let per_s = ration_per_s(now_us, &rows, &self.forecast.classes[class as usize]);
         self.throttled.note(now_us, holder, class, copies);
+        self.earn(&offer);
         Ration { sender, class, share_per_s: (self.share_per_s(now_us, holder, class) as u32).max(1), per_s }
     }
 

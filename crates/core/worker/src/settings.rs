@@ -16,6 +16,7 @@ const STALE_US: Micros = 4 * SETTINGS_HOLD_US;
 pub struct Settings {
     /// As the worker's own executor last told them. Restrictions come after the policy.
     policy: Policy,
+    is_strict: bool,
     restrictions: Option<Vec<(HolderId, u32)>>,
     /// Until then, that executor is relied on.
     first_hand_until_us: Micros,
@@ -40,12 +41,21 @@ impl Settings {
         now_us < self.first_hand_until_us
     }
 
-    pub fn set_policy(&mut self, now_us: Micros, from: NodeId, policy: Policy, admission: &mut Admission) {
+    pub fn set_policy(
+        &mut self,
+        now_us: Micros,
+        from: NodeId,
+        policy: Policy,
+        is_strict: bool,
+        admission: &mut Admission,
+    ) {
         if matches!(from, NodeId::Executor(_)) {
             admission.set_policy(&policy);
-            self.policy = policy;
+            admission.set_strict(is_strict);
+            (self.policy, self.is_strict) = (policy, is_strict);
         } else if !self.is_first_hand(now_us) {
             admission.set_policy(&policy);
+            admission.set_strict(is_strict);
             self.is_overridden = true;
         }
     }
@@ -77,6 +87,7 @@ impl Settings {
         self.first_hand_until_us = now_us + STALE_US;
         if std::mem::take(&mut self.is_overridden) {
             admission.set_policy(&self.policy);
+            admission.set_strict(self.is_strict);
             admission.set_restrictions(limits);
         }
     }
@@ -92,7 +103,7 @@ impl Settings {
             self.askers_until_us[replica.index()] = now_us + 5 * ASK_US;
         }
         if let Some(limits) = self.restrictions.as_ref().filter(|_| self.is_first_hand(now_us)) {
-            out.send(asker, ToWorker::Policy(self.policy.clone()));
+            out.send(asker, ToWorker::policy(self.policy.clone(), self.is_strict));
             out.send(asker, ToWorker::Restrictions(limits.clone()));
         }
     }

@@ -248,7 +248,10 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Policy(policy)) => {
-                self.settings.set_policy(now_us, from, policy, &mut self.intake.admission)
+                self.settings.set_policy(now_us, from, policy, false, &mut self.intake.admission)
+            }
+            (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::StrictPolicy(policy)) => {
+                self.settings.set_policy(now_us, from, policy, true, &mut self.intake.admission)
             }
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Refused(refusals)) => {
                 self.free_keys(now_us, from, refusals, out)

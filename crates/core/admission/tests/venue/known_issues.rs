@@ -1,7 +1,6 @@
 //! Open bugs of admission, which `docs/known-issues.md` describes. Each test is expected to fail.
 
 use tidewater_admission::Offer;
-use tidewater_types::venue::{Budgets, Policy};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId};
 
 use crate::cluster::{CONTINENTAL, Cluster};
@@ -39,18 +38,4 @@ fn known_issue_a_holder_that_waits_as_it_is_told_is_admitted() {
     }
     let again = retries.iter().flatten().count();
     assert!(again <= 5, "{again} of {RETRIES} retries that had waited as they were told were refused again");
-}
-
-/// Nearly full disks set this policy, and nothing else limits cancels then.
-#[test]
-#[should_panic(expected = "30,000 quiet holders ran")]
-fn known_issue_many_quiet_holders_keep_to_the_capacity_of_nearly_full_disks() {
-    let [few, many] = [20, 30_000].map(|holders| {
-        let mut cluster = Cluster::new(CONTINENTAL, 1_000, &[Load::new(2..2 + holders, 15_000.0, CANCELS)]);
-        cluster.set_policy(Policy { capacity: 1_000, budgets: Budgets([8, 90, 1, 1]), weights: Vec::new() });
-        cluster.run_until(5_000);
-        cluster.record.venue_admitted_per_s(3_000..5_000)
-    });
-    assert!(few < 1_500.0, "{few}");
-    assert!(many < 1_500.0, "30,000 quiet holders ran {many} cancels a second");
 }

@@ -10,6 +10,7 @@ mod duplicates;
 mod engine;
 mod faults;
 mod floor;
+mod full_disks;
 mod heavy;
 mod known_issues;
 mod lasting_delay;

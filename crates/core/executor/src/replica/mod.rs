@@ -167,9 +167,7 @@ impl ReplicaFeed {
         let limit = self.reserve.capacity(engine.resting_orders());
         let version = Some((engine.rules(), engine.policy_version(), limit));
         if mem::replace(&mut self.policy_sent, version) != version {
-            context
-                .out
-                .multicast(workers.clone(), ToWorker::Policy(reserve::limited(engine.policy(), limit)));
+            context.out.multicast(workers.clone(), reserve::limited(engine.policy(), limit, engine.rules()));
             context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));
         }
         if context.now_us >= self.confirm_at_us {

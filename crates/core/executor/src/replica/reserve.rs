@@ -5,6 +5,8 @@
 
 use tidewater_types::UnixMillis;
 use tidewater_types::dag::Anchor;
+use tidewater_types::peer::ToWorker;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Budgets, Policy};
 
 /// About what a cancel takes in a batch.
@@ -61,10 +63,11 @@ fn trickle_bytes(span_ms: u64) -> u64 {
     span_ms * (TRICKLE_PER_S * MESSAGE_BYTES / 1_000)
 }
 
-/// What workers go by under a limit of [`Reserve::capacity`].
-pub fn limited(policy: &Policy, limit: Option<u32>) -> Policy {
-    match limit.filter(|&limit| limit < policy.capacity) {
+/// Tells workers what to go by under a limit of [`Reserve::capacity`].
+pub fn limited(policy: &Policy, limit: Option<u32>, rules: Rules) -> ToWorker {
+    let limited = match limit.filter(|&limit| limit < policy.capacity) {
         Some(capacity) => Policy { capacity, budgets: BUDGETS, ..policy.clone() },
         None => policy.clone(),
-    }
+    };
+    ToWorker::policy(limited, limit.is_some() && rules >= Rules::V7)
 }

@@ -61,6 +61,14 @@ pub enum ToWorker {
     /// From a batch's author, under rules 6: every key in that batch belongs to one of these groups. It is sent ahead of the
     /// batch, and may be lost or overtaken.
     Contents { lane: LaneId, seq: u64, groups: Vec<KeyGroup> },
+    /// Under rules 7, in place of `Policy`, while nearly full disks set its capacity. That then binds even the quietest holders.
+    StrictPolicy(Policy),
+}
+
+impl ToWorker {
+    pub fn policy(policy: Policy, is_strict: bool) -> Self {
+        if is_strict { Self::StrictPolicy(policy) } else { Self::Policy(policy) }
+    }
 }
 
 pub const SETTINGS_HOLD_US: Micros = 100_000;
