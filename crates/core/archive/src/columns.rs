@@ -252,6 +252,13 @@ impl Rows {
         }
     }
 
+    /// Adds `bytes` as rows of these `lengths`.
+    pub fn extend(&mut self, bytes: &[u8], lengths: &[u32]) {
+        self.bytes.extend_from_slice(bytes);
+        self.lengths.extend_from_slice(lengths);
+        self.end = self.bytes.len();
+    }
+
     #[inline]
     pub fn push(&mut self, row: &[u8]) {
         self.bytes.extend_from_slice(row);

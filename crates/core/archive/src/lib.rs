@@ -20,6 +20,7 @@
 
 mod archive;
 mod catalog;
+mod chunks;
 mod columns;
 mod fates;
 mod fault;
@@ -37,6 +38,7 @@ mod transpose;
 
 pub use archive::{Archive, ReadError};
 pub use catalog::{Catalog, Ranges};
+pub use chunks::{ChunkReader, ChunkWriter};
 pub use fates::{Filed, fate_in};
 pub use fault::Fault;
 pub use input::{Input, InputBytes};

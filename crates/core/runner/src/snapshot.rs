@@ -2,27 +2,31 @@
 //!
 //! | bytes | content |
 //! |---|---|
-//! | 8 | `TWSTATE` and the version, 2 |
+//! | 8 | `TWSTATE` and the version, 2 or 3 |
 //! | | the venue's [`Genesis`], and the [`Anchor`] that sealed the newest block |
-//! | | the engine's state, in the engine's own versioned format |
+//! | | the engine's state, in the engine's own versioned format. Version 3 has it [compressed by column](ChunkWriter) |
 //! | 4 | the CRC-32 of all before |
 //!
 //! Its name is `snapshot-HEIGHT-ANCHOR`, with 16 decimal digits for each number. Numbers are little-endian,
 //! and values are Borsh. It is written under a temporary name, synced and renamed.
+//!
+//! Version 3 is written from rules 7 on. Until then, a node of an earlier release may have to load the file.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_archive::Fault;
+use tidewater_archive::{ChunkReader, ChunkWriter, Fault};
 use tidewater_rules::{AnchorOfRules1, AnyEngine, Snapshot};
 use tidewater_types::Height;
 use tidewater_types::dag::Anchor;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Genesis;
 
 use crate::runner::Runner;
 
-const MAGIC: [u8; 8] = *b"TWSTATE\x02";
+const MAGIC: [u8; 8] = *b"TWSTATE\x03";
+const UNCOMPRESSED_MAGIC: [u8; 8] = *b"TWSTATE\x02";
 const MAGIC_OF_RULES_1: [u8; 8] = *b"TWSTATE\x01";
 /// The CRC-32 of any bytes followed by their own CRC-32.
 const RESIDUE: u32 = 0x2144_df1c;
@@ -90,7 +94,15 @@ impl<W: Write> Write for Checksummed<W> {
 
 /// Returns the length of the file.
 pub fn write(output: &mut dyn Write, genesis: &Genesis, anchor: &Anchor, state: Snapshot) -> io::Result<u64> {
-    with_checksum(output, |file| (MAGIC, genesis, anchor).serialize(file).and_then(|()| state.write_to(file)))
+    with_checksum(output, |file| match state {
+        Snapshot::Live(state) if anchor.rules >= Rules::V7 => {
+            (MAGIC, genesis, anchor).serialize(file)?;
+            let mut chunks = ChunkWriter::new(file)?;
+            state.write_rows(&mut |bytes, lengths| chunks.write(bytes, lengths))?;
+            chunks.finish()
+        }
+        state => (UNCOMPRESSED_MAGIC, genesis, anchor).serialize(file).and_then(|()| state.write_to(file)),
+    })
 }
 
 /// The same in version 1, for a state that is still under the rules of release 0.1.0.
@@ -138,19 +150,26 @@ pub fn check(input: impl Read) -> io::Result<()> {
 
 /// Reads only the start of the file, and so checks nothing.
 pub fn anchor_of(input: &mut impl Read) -> io::Result<(Genesis, Anchor)> {
+    read_head(input).map(|(_, genesis, anchor)| (genesis, anchor))
+}
+
+fn read_head(input: &mut impl Read) -> io::Result<([u8; 8], Genesis, Anchor)> {
     let (magic, genesis) = <([u8; 8], Genesis)>::deserialize_reader(input)?;
     let anchor = match magic {
-        MAGIC => Anchor::deserialize_reader(input)?,
+        MAGIC | UNCOMPRESSED_MAGIC => Anchor::deserialize_reader(input)?,
         MAGIC_OF_RULES_1 => AnchorOfRules1::deserialize_reader(input)?.into(),
-        _ => return Err(io::Error::other("not a snapshot of version 1 or 2")),
+        _ => return Err(io::Error::other("not a snapshot of version 1, 2 or 3")),
     };
-    Ok((genesis, anchor))
+    Ok((magic, genesis, anchor))
 }
 
 fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
     let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
-    let (genesis, anchor) = anchor_of(&mut input)?;
+    let (magic, genesis, anchor) = read_head(&mut input)?;
     tidewater_types::release::can_run(anchor.required_rules()).map_err(io::Error::other)?;
-    let engine = AnyEngine::restore(&genesis, input)?;
+    let engine = match magic {
+        MAGIC => AnyEngine::restore(&genesis, ChunkReader::new(input))?,
+        _ => AnyEngine::restore(&genesis, input)?,
+    };
     Ok((genesis, Runner::new(engine, Arc::new(anchor))))
 }

@@ -1,6 +1,6 @@
 //! The keys that were created in one short span of time.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +9,7 @@ use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis};
 use super::index::{KeyIndex, Vacancy};
 use super::name_id;
 use super::row::{KeyRow, Name};
-use crate::store::{Frozen, FrozenSection, Pages, Reader, Section, Sum, or_hash_of};
+use crate::store::{Frozen, FrozenSection, Pages, Reader, Section, Sum, Writer, or_hash_of};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
@@ -108,17 +108,23 @@ impl Bucket {
     }
 }
 
-#[derive(Clone)]
 struct FrozenBucket {
     number: u64,
     first_height: Height,
     rows: Frozen<KeyRow>,
 }
 
-impl BorshSerialize for FrozenBucket {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.number, self.first_height, self.rows.len() as u32).serialize(writer)?;
-        self.rows.iter().try_for_each(|row| row.serialize(writer))
+/// Encoded as a `Vec`.
+struct FrozenBuckets(Vec<FrozenBucket>);
+
+impl FrozenSection for FrozenBuckets {
+    fn write(&self, writer: &mut Writer) -> io::Result<()> {
+        (self.0.len() as u32).serialize(writer)?;
+        for FrozenBucket { number, first_height, rows } in &self.0 {
+            (number, first_height, rows.len() as u32).serialize(writer)?;
+            rows.iter().try_for_each(|row| writer.row(row))?;
+        }
+        Ok(())
     }
 }
 
@@ -150,7 +156,7 @@ impl Section for Vec<Bucket> {
             first_height,
             rows: rows.freeze(),
         };
-        Arc::new(self.iter_mut().map(freeze).collect::<Vec<_>>())
+        Arc::new(FrozenBuckets(self.iter_mut().map(freeze).collect()))
     }
 
     fn read(&mut self, reader: &mut Reader) -> io::Result<()> {

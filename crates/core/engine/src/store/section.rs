@@ -1,14 +1,13 @@
 //! The parts in which state is hashed and stored. Each owner lists its own once, by a name that is stored.
 
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Row, Sum, Table};
+use super::{Row, Sum, Table, Writer};
 
 pub type Reader<'a> = BufReader<&'a mut dyn Read>;
-pub type Writer<'a> = BufWriter<&'a mut dyn Write>;
 /// What an owner calls with each of its sections.
 pub type Visit<'a> = dyn FnMut(&'static str, &mut dyn Section) + 'a;
 
@@ -23,7 +22,8 @@ pub trait Section {
 
     fn encode(&mut self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.freeze().write(&mut BufWriter::new(&mut bytes)).expect("writing to memory cannot fail");
+        let sink = &mut |chunk: &[u8], _: &[u32]| bytes.write_all(chunk);
+        Writer::run(sink, |writer| self.freeze().write(writer)).expect("writing to memory cannot fail");
         bytes
     }
 }

@@ -44,6 +44,22 @@ fn replicas_take_snapshots_at_different_times_and_keep_the_first_and_the_newest_
 }
 
 #[test]
+fn snapshots_are_compressed_only_once_no_earlier_release_has_to_load_them() {
+    let [plain, compressed] = [(seal::Rules::V6, 2), (seal::Rules::V7, 3)].map(|(rules, version)| {
+        let mut world = World::with_venue_under(rules, 1, frequent());
+        world.trade_ms(1_000, 300);
+        world.run_ms(1_500);
+        let newest = world.files(executor(0), "snapshot").pop().unwrap();
+        let disk = world.kill(executor(0));
+        let file = disk.handle().read(&newest, 0, usize::MAX).unwrap();
+        assert_eq!(file[7], version);
+        assert_eq!(open(&disk, &GENESIS).unwrap().header().height.0, newest[9..25].parse::<u64>().unwrap());
+        file.len()
+    });
+    assert!(plain > 900_000 && compressed < plain / 3, "{plain} and {compressed} bytes");
+}
+
+#[test]
 fn a_snapshot_is_reported_only_once_it_is_on_disk() {
     let mut world = World::with_venue(1, frequent());
     let before = world.node(executor(0)).reported_snapshot;

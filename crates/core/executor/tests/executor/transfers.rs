@@ -10,9 +10,9 @@ use crate::world::{Narrow, World, executor};
 
 const FOLLOWER: NodeId = NodeId::Follower(FollowerId(0));
 
-/// Its state has enough keys for a snapshot of megabytes. Returns that size too.
+/// Its state has enough keys for a snapshot of megabytes, under rules that do not compress it. Returns that size too.
 fn large_venue(replicas: u8) -> (World, u64) {
-    let mut world = World::with_venue(replicas, frequent());
+    let mut world = World::with_venue_under(seal::Rules::V6, replicas, frequent());
     world.trade_ms(1_000, 1_000);
     world.run_ms(1_500);
     let bytes = world.metric(executor(0), "snapshot_bytes") as u64;
