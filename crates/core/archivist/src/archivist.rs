@@ -447,6 +447,7 @@ impl Archivist {
             snapshots_stored: self.snapshots.stored_total,
             is_disk_low: self.space.is_low,
             is_backed_up: self.history.writer.is_backed_up(),
+            behind_ms: self.history.writer.behind_ms(),
             pinned: self.snapshot_server.pinned(now_us),
         };
         if std::mem::replace(&mut self.reported, report) != report {

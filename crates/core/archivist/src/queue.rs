@@ -132,6 +132,8 @@ pub struct Report {
     pub is_disk_low: bool,
     /// So much input waits for the disk that the executor must wait too.
     pub is_backed_up: bool,
+    /// See [`Done::archive_ms`](tidewater_types::peer::Done::archive_ms).
+    pub behind_ms: u16,
     /// The height from which replays should stay in memory, for a follower that is getting a snapshot.
     pub pinned: Option<Height>,
 }

@@ -17,7 +17,7 @@ use tidewater_runner::{Progress, Runner, Sealed};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Context, Halt, Links, Outbox};
-use tidewater_types::peer::{Position, Replay, ToExecutor, ToGateway};
+use tidewater_types::peer::{Done, Position, Replay, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::seal::Rules;
 use tidewater_types::seal::Seal;
@@ -384,7 +384,10 @@ impl Executor {
             self.feed.restart(&self.runner, context);
         }
         self.feed.set_disk_low(self.report.is_disk_low);
-        self.feed.set_done(self.time_spent.add_to(self.runner.done()));
+        self.feed.set_done(Done {
+            archive_ms: self.report.behind_ms,
+            ..self.time_spent.add_to(self.runner.done())
+        });
         let again_us = match step {
             Some(Step::Running) => Micros::MAX,
             _ => self.feed.poll(&mut self.runner, self.report.snapshot, context),

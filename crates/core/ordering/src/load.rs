@@ -61,6 +61,7 @@ pub struct Load {
     busy: Rate,
     sealing: Rate,
     lacking: Rate,
+    archive_ms: u16,
     /// When the executor last reported, and for how long it had then been idle.
     reported_us: Option<(Micros, Micros)>,
 }
@@ -73,6 +74,7 @@ impl Load {
             busy: Rate::default(),
             sealing: Rate::default(),
             lacking: Rate::default(),
+            archive_ms: 0,
             workers,
             cost: Rate::default(),
             bytes: Rate::default(),
@@ -116,6 +118,7 @@ impl Load {
         self.bytes.note(now_us, done.bytes);
         self.sealing.note(now_us, done.sealing_us);
         self.lacking.note(now_us, done.lacked_us);
+        self.archive_ms = done.archive_ms;
         // A report that is held up makes one span too long and the next too short, so a span may count for less than nothing.
         if let Some((at_us, idle_us)) = self.reported_us.replace((now_us, done.idle_us)) {
             self.busy.add(now_us, (now_us - at_us) as f64 - done.idle_us.saturating_sub(idle_us) as f64);
@@ -147,7 +150,11 @@ impl Load {
             (self.lacking.per_us(now_us).min(1.0) * self.backlog_us.unwrap_or(0) as f64 / 1e3) as u16;
         Pressure {
             executor_us: self.backlog_us.unwrap_or(0).try_into().unwrap_or(u32::MAX),
-            workers_ms: self.workers.iter().map(|worker| worker.backlog_ms).fold(lacking_ms, u16::max),
+            workers_ms: self
+                .workers
+                .iter()
+                .map(|worker| worker.backlog_ms)
+                .fold(lacking_ms.max(self.archive_ms), u16::max),
             cost_per_ms: (self.cost.per_us(now_us) * 1e3).round() as u16,
             bytes_per_10_us: (self.speed(now_us) * 10.0) as u16,
             busy_percent: (self.busy.per_us(now_us) * 100.0).round() as u8,
@@ -218,6 +225,15 @@ mod tests {
     }
 
     #[test]
+    fn an_archive_that_is_behind_is_a_backlog_of_replication() {
+        let mut load = Load::new(1);
+        for archive_ms in [300, 0] {
+            load.note_done(0, Done { archive_ms, ..Done::default() });
+            assert_eq!((load.pressure(0).workers_ms, load.pressure(0).executor_us), (archive_ms, 0));
+        }
+    }
+
+    #[test]
     fn an_executor_that_waits_for_batches_half_of_the_time_could_run_twice_as_much() {
         let mut load = Load::new(1);
         load.note_backlog(Some(30_000));
@@ -229,7 +245,7 @@ mod tests {
                     bytes: 14_400 * ms,
                     idle_us: 500 * ms,
                     lacked_us: 500 * ms,
-                    sealing_us: 0,
+                    ..Done::default()
                 },
             );
         }

@@ -13,7 +13,8 @@
 //! |---|---|
 //! | A burst | Pieces stand still, for a second at most |
 //! | No block comes for a second | All that is in memory becomes pieces |
-//! | 512 MiB wait in memory | The oldest records and fates are left out. They are fetched or replayed once 10 s have passed without that |
+//! | 512 MiB wait in memory | The venue admits less, if that is so on four replicas |
+//! | 1 GiB waits in memory | The oldest records and fates are left out. They are fetched or replayed once 10 s have passed without that |
 //! | 1 GiB of input waits | This executor waits for its disk, and gateways move to another |
 //! | The disk takes no input for 10 s | The node is not ready, and waits so once 128 MiB are in memory |
 //! | A node jumped by a snapshot, or lost its disk | It trades at once, and fetches what it lacks: from its peers, then from the store, then by replay |

@@ -4,9 +4,9 @@
 //! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived. Until
 //! its piece is there, it is also in the [`Tail`].
 //!
-//! **Records and fates** follow on a queue of low priority. When too many wait for it they are given up, and
-//! fetched or made again once it keeps up. Execution waits only for a disk that
-//! cannot take even the input, which is less than the workers' logs ask of it.
+//! **Records and fates** follow on a queue of low priority. When many wait for it the replica says so, and the venue admits
+//! less once four do. When twice as many wait they are given up, and fetched or made again once it keeps up. Execution waits
+//! only for a disk that cannot take even the input, which is less than the workers' logs ask of it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,12 +22,15 @@ use super::local::Writes;
 use super::run::Run;
 use super::tail::Tail;
 
+/// The rule for capacity takes a longer backlog for a severe one, and would cut the venue to a trickle for a disk that hangs.
+const MOST_BEHIND_MS: usize = 450;
+
 /// In bytes of memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Backlog {
     /// A run is cut at this size, or at four times this while the last one is being written.
     pub run_bytes: usize,
-    /// Records and fates are given up beyond this.
+    /// Records and fates are given up beyond this. Beyond half of it, the venue is asked to admit less.
     pub derived_bytes: usize,
     /// Execution waits beyond this.
     pub input_bytes: usize,
@@ -37,7 +40,7 @@ pub struct Backlog {
 
 impl Default for Backlog {
     fn default() -> Self {
-        Self { run_bytes: 32 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30, hung_bytes: 128 << 20 }
+        Self { run_bytes: 32 << 20, derived_bytes: 1 << 30, input_bytes: 1 << 30, hung_bytes: 128 << 20 }
     }
 }
 
@@ -149,6 +152,14 @@ impl Writer {
 
     pub fn bytes(&self) -> usize {
         self.runs().map(Run::bytes).sum()
+    }
+
+    /// See [`Done::archive_ms`](tidewater_types::peer::Done::archive_ms). It is at its most an eighth of the limit after it has
+    /// begun, since the venue takes a second or so to slow down.
+    pub fn behind_ms(&self) -> u16 {
+        let (limit, excess) =
+            (self.backlog.derived_bytes, self.bytes().saturating_sub(self.backlog.derived_bytes / 2));
+        (excess.saturating_mul(8 * MOST_BEHIND_MS) / limit.max(1)).min(MOST_BEHIND_MS) as u16
     }
 
     fn is_full(&self) -> bool {

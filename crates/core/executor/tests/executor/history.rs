@@ -208,6 +208,26 @@ fn a_slow_disk_costs_trading_nothing_and_the_records_are_made_again_by_replay() 
 }
 
 #[test]
+fn an_archive_that_falls_behind_asks_for_less_load_well_before_it_gives_records_up() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog = Backlog { run_bytes: 20_000, derived_bytes: 2_000_000, ..Backlog::default() };
+    restart(&mut world, frequent());
+    world.trade_ms(1_500, 20);
+    assert_eq!(world.node(NODE).reported_archive_ms, 0);
+    world.node(NODE).disk.hold_files(Some("records"));
+    while world.metric(NODE, "archive_backlog_bytes") < 1_400_000.0 {
+        world.trade_ms(100, 20);
+    }
+    assert_eq!(world.node(NODE).reported_archive_ms, 450);
+    world.node(NODE).disk.hold_files(None);
+    world.trade_ms(2_000, 20);
+    assert_eq!(
+        (world.node(NODE).reported_archive_ms, world.metric(NODE, "archive_deferred_blocks_total")),
+        (0, 0.0)
+    );
+}
+
+#[test]
 fn memory_is_bounded_when_the_disk_takes_nothing() {
     let mut world = World::with_venue(1, frequent());
     world.backlog =

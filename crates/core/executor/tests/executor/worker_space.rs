@@ -90,6 +90,8 @@ fn nearly_full_disks_take_a_burst_of_idle_cancels_and_then_only_a_trickle() {
             world.junk(1, cancels);
             world.run_ms(100);
             assert_eq!(world.policies.last().unwrap().1, capacity, "after {cancels}");
+            let is_strict = capacity == 1_000 && rules >= seal::Rules::V7;
+            assert_eq!(world.is_policy_strict, is_strict, "after {cancels}, under rules {rules}");
         }
     }
 }

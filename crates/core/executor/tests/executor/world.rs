@@ -45,6 +45,7 @@ pub struct Node {
     pub reported_snapshot: u64,
     pub reported_unarchived: u64,
     pub reported_disk_low: bool,
+    pub reported_archive_ms: u16,
     /// The last anchor that its primary has sent, once it has been asked.
     pub followed: Option<u64>,
 }
@@ -81,6 +82,8 @@ pub struct World {
     /// What gateways and workers were sent, with the sender.
     pub inbox: Vec<(NodeId, ToGateway)>,
     pub policies: Vec<(NodeId, u32)>,
+    /// Of the last one.
+    pub is_policy_strict: bool,
     pub settings_holds: usize,
     pub narrow: Option<Narrow>,
     /// Changes messages on their way.
@@ -120,6 +123,7 @@ impl World {
             streams: BTreeSet::new(),
             inbox: Vec::new(),
             policies: Vec::new(),
+            is_policy_strict: false,
             settings_holds: 0,
             narrow: None,
             tamper: |_, _| {},
@@ -179,6 +183,7 @@ impl World {
             reported_snapshot: 0,
             reported_unarchived: 0,
             reported_disk_low: false,
+            reported_archive_ms: 0,
             followed: None,
         };
         self.nodes.insert(id, node);
@@ -472,15 +477,20 @@ impl World {
             }
             Message::Gateway(message) => self.inbox.push((from, message)),
             Message::Primary(ToPrimary::Follow { after }) => self.node(from).followed = Some(after),
-            Message::Primary(ToPrimary::Executed { index, snapshot, disk_low, .. }) => {
+            Message::Primary(ToPrimary::Executed { index, snapshot, disk_low, done, .. }) => {
                 let node = self.node(from);
                 (node.reported_index, node.reported_snapshot) = (index, snapshot.index);
                 node.reported_unarchived = snapshot.unarchived;
-                node.reported_disk_low = disk_low;
+                (node.reported_disk_low, node.reported_archive_ms) = (disk_low, done.archive_ms);
             }
             Message::Worker(ToWorker::Stream(true)) => drop(self.streams.insert((to, from))),
             Message::Worker(ToWorker::Stream(false)) => drop(self.streams.remove(&(to, from))),
-            Message::Worker(ToWorker::Policy(policy)) => self.policies.push((to, policy.capacity)),
+            Message::Worker(
+                ref told @ (ToWorker::Policy(ref policy) | ToWorker::StrictPolicy(ref policy)),
+            ) => {
+                self.policies.push((to, policy.capacity));
+                self.is_policy_strict = matches!(told, ToWorker::StrictPolicy(_));
+            }
             Message::Worker(ToWorker::Fetch { lane, from: first, to: last }) => {
                 // Answers are partial, as a real worker's may be.
                 let batches = (first..=last).take(3).map_while(|seq| self.batches.get(&(lane, seq)).cloned());

@@ -95,6 +95,9 @@ pub struct Done {
     pub lacked_us: Micros,
     /// How long its seals have taken.
     pub sealing_us: Micros,
+    /// How far its archive is behind, beyond what does no harm. It counts as a backlog of replication, so the venue admits less
+    /// before most replicas give records up.
+    pub archive_ms: u16,
 }
 
 /// What an executor has on its disk.
