@@ -26,6 +26,7 @@ impl Sender {
         let link = &self.client().link;
         // What it is told meanwhile does not count, or a busy client's gateway might never catch up.
         let told = lock(&link.told).clone();
+        let mut was_refused = false;
         let asking = async {
             let _room = self.client().shared.queries.acquire().await;
             let (mut backoff, mut failed) = (Backoff::new(), None);
@@ -39,12 +40,23 @@ impl Sender {
                     Ok(answer) => return Ok(answer),
                     Err(Setback::Lasting(error)) => return Err(error),
                     Err(Setback::Passing) => {}
-                    Err(Setback::Unavailable) => link.could_not_read(failed.insert(connection)),
+                    Err(Setback::Unavailable) => {
+                        was_refused = true;
+                        link.could_not_read(failed.insert(connection));
+                    }
                 }
                 backoff.wait().await;
             }
         };
-        link.patiently(asking).await
+        match link.patiently(asking).await {
+            // A gateway serves, so it is the archive that could not.
+            Err(Error::Unreachable(_))
+                if was_refused && query.is_about_the_past() && link.current(None).is_some() =>
+            {
+                Err(QueryError::Unavailable.into())
+            }
+            answer => answer,
+        }
     }
 
     async fn ask_in_order(

@@ -149,6 +149,11 @@ impl Query {
         ) || matches!(self, Self::Past(it) if it.is_for_certificates())
     }
 
+    /// Whether its answer may have to come from the archive.
+    pub fn is_about_the_past(&self) -> bool {
+        self.is_about_a_record() || matches!(self, Self::Past(_) | Self::Fills { .. })
+    }
+
     /// Whether [`SenderId::PUBLIC`] may ask it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -254,7 +259,10 @@ pub enum QueryError {
     TooOld,
     #[error("too many queries or subscriptions; slow down")]
     Busy,
-    #[error("this gateway cannot reach a replica that is caught up")]
+    #[error(
+        "no node can answer just now: the blocks that this reads are still being fetched or made again, or the gateway \
+         cannot reach a replica that is caught up"
+    )]
     Unavailable,
     #[error(
         "that height is of an epoch that has ended: a restore or a forced start may have undone blocks since"

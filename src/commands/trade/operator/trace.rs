@@ -16,7 +16,7 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::{Predecessor, QuoteSlot};
 use tidewater_types::query::past::{PastAnswer, PastQuery};
-use tidewater_types::query::{Answer, Query};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::seal::Rules;
 use tidewater_types::units::Catalog;
 use tidewater_types::{Class, Fate, HolderId, Key, NodeId, Outcome, ReplicaId, SenderId};
@@ -199,7 +199,8 @@ async fn describe(tracer: &Tracer<'_>, Ran { entry, effect, header }: &Ran) -> R
             (Some(certificate), waited_ms)
         }
         Ok(Answer::Past(PastAnswer::Certificate(certificate))) => (Some(certificate), None),
-        Ok(_) | Err(Error::Query(_)) => (None, None),
+        Ok(_) => (None, None),
+        Err(Error::Query(error)) if error != QueryError::Unavailable => (None, None),
         Err(error) => return Err(error.into()),
     };
     let arrival = certificate.map(|it| Box::new(KeyCertificate::from(&it)));

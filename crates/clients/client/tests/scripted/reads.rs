@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use tidewater_client::Sender;
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::margin::MarginView;
-use tidewater_types::query::{Answer, QueryError};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Key, MarketId, Money};
 use tokio::time::timeout;
 
@@ -140,6 +140,24 @@ async fn an_unavailable_query_is_asked_elsewhere_and_messages_keep_their_connect
     };
     assert_eq!(tokio::join!(sender.markets(), script).0, Ok(Vec::new()));
     assert_eq!(tokio::join!(sender.execute(CANCEL), first.judge(RAN)).0, Ok(DONE));
+}
+
+#[tokio::test]
+async fn a_block_that_no_node_can_read_is_not_blamed_on_the_gateways() {
+    let mut venue = Venue::of(1, 0).await;
+    venue.options.patience = Duration::from_secs(8);
+    let (sender, mut peer) = venue.login().await;
+    let script = async {
+        loop {
+            answer(&mut peer, Answer::Error(QueryError::Unavailable)).await;
+        }
+    };
+    tokio::select! {
+        block = sender.query(Query::Block { height: Height(1) }) => {
+            assert!(block.unwrap_err().to_string().contains("being fetched or made again"))
+        }
+        () = script => {}
+    }
 }
 
 #[tokio::test]

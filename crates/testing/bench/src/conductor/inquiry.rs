@@ -13,7 +13,7 @@ use tidewater_client::{Error, Sender};
 use tidewater_types::block::{Block, OrderRef, Record};
 use tidewater_types::query::certificate::KeyCertificate;
 use tidewater_types::query::past::{PastAnswer, PastQuery};
-use tidewater_types::query::{Answer, Query};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Action, Height, UnixMillis};
 
 use super::RECOVERY;
@@ -164,7 +164,8 @@ async fn ask(operator: &Sender, query: PastQuery) -> Result<Option<PastAnswer>> 
     loop {
         match operator.query(Query::Past(query)).await {
             Ok(Answer::Past(answer)) => return Ok(Some(answer)),
-            Ok(_) | Err(Error::Query(_)) => return Ok(None),
+            Ok(_) => return Ok(None),
+            Err(Error::Query(error)) if error != QueryError::Unavailable => return Ok(None),
             Err(error) if began.elapsed() > RECOVERY => return Err(error.into()),
             Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
         }
