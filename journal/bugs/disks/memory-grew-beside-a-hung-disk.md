@@ -12,7 +12,7 @@
 - **Cost:** Such a replica's executor and workers stop serving after those 10 s, so its gateways move. With one gateway, its clients then saw no block for
   about 290 ms, as they do when that primary is paused, and two seals lay 205 ms apart. A comparison for each submission and vertex.
 - **Left:** A worker still notes its floors in the log, about a kilobyte for each snapshot. If an archive hangs while the log's disk works, the
-  primary votes on, and keeps its anchors until the next snapshot (`known_issue_a_primary_whose_archive_hangs_stops_gathering_anchors`).
+  primary votes on, and keeps its anchors until the next snapshot ([since mended](anchors-gathered-beside-a-hung-archive.md)).
   If a leader's workers hang with it, it hands over before its disk counts as hung, which is [another bug](../ordering/hung-leader-named-no-successor.md).
 - **Tests:** `a_primary_whose_writes_hang_stops_gathering_anchors_and_catches_up_afterwards`,
   `a_worker_whose_disk_hangs_takes_only_so_much_from_gateways`, and the simulator's `a_leader_whose_disk_hangs_hands_over_and_catches_up_afterwards`.

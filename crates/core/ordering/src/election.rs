@@ -148,6 +148,7 @@ impl Election {
         let backs_off = self.is_stopping
             || view.holdings.has_a_stopping_worker()
             || view.chain.is_disk_hung(now_us)
+            || view.is_left_behind
             || self.resigned_us.is_some_and(|at_us| now_us < at_us + BACK_OFF * timers.silence_us)
             || self.skipped_us.is_some_and(|at_us| now_us < at_us + timers.silence_us);
         let handicaps =

@@ -133,6 +133,11 @@ impl Primary {
         self.view.losses.patience_us = patience_us;
     }
 
+    /// Gathers only so many anchors without a snapshot, so that a test need not run for minutes.
+    pub fn gather_at_most(&mut self, anchors: u64) {
+        self.view.most_anchors = anchors;
+    }
+
     /// While this replica leads, no shorter pause of a running venue is an outage.
     pub fn call_an_outage_after(&mut self, pause_us: Micros) {
         self.view.least_outage_us = pause_us;
@@ -288,9 +293,9 @@ impl Primary {
         Ok(())
     }
 
-    /// They would gather in memory for as long as the disk hangs. It fetches them afterwards, like one that was cut off.
+    /// They would gather in memory for as long as the log or the archive hangs. It fetches them afterwards, like one that was cut off.
     fn takes_anchors(&self, now_us: Micros) -> bool {
-        !self.view.chain.is_disk_hung(now_us)
+        !self.view.chain.is_disk_hung(now_us) && !self.view.is_left_behind
     }
 
     pub(crate) fn waited_us(&self, now_us: Micros) -> Micros {

@@ -11,6 +11,9 @@
 //! so it skips only as far as its own snapshot reaches, or those of three others. Short of that it keeps all that it
 //! has, and its executor takes or fetches a snapshot first. Its own log gets no more trust than a peer's: the workers
 //! are told where the chain begins only once snapshots are known to reach there.
+//!
+//! A replica whose archive hangs stores no snapshot, and so can drop nothing. Once it has gathered [`MOST_ANCHORS`] while four
+//! others have stored theirs, it is *left behind*. It takes no more anchors until it has a snapshot, like one that is cut off.
 
 use tidewater_dag::quorum_reaches;
 use tidewater_policy::planted::Bug;
@@ -19,6 +22,9 @@ use tidewater_types::Micros;
 
 use crate::primary::Primary;
 use crate::view::View;
+
+/// About four minutes' worth at the quickest pace. Snapshots are never over 90 s apart.
+pub const MOST_ANCHORS: u64 = 250_000;
 
 #[derive(Default)]
 pub struct Pruning {
@@ -62,6 +68,16 @@ impl Primary {
         if is_lacking {
             self.election.note_skip(now_us);
         }
+        self.view.is_left_behind = self.is_left_behind(now_us);
+    }
+
+    /// Four others can trade without it, so this alone never stops the venue.
+    fn is_left_behind(&self, now_us: Micros) -> bool {
+        let View { chain, peers, most_anchors, .. } = &self.view;
+        let kept_from = self.feed.snapshot().max(chain.base().id.index);
+        let others = peers.heard(now_us).map(|it| it.gossip.snapshot);
+        chain.committed().id.index > kept_from + most_anchors
+            && quorum_reaches(others).is_some_and(|theirs| theirs > kept_from + most_anchors / 2)
     }
 
     /// How far this replica may skip what another has dropped. Three peers and it will make four with a snapshot.
@@ -83,7 +99,10 @@ impl Primary {
     /// The anchor that the executor's snapshot must cover, for this replica to restart or to skip.
     pub(crate) fn snapshot_needed(&self) -> u64 {
         let chain = &self.view.chain;
-        self.view.holdings.replay_floor(chain).max(self.pruning.awaited).max(self.catch_up.awaited(chain))
+        // No seal comes to one that is left behind, so its executor may have to fetch a snapshot.
+        let gathered = if self.view.is_left_behind { chain.committed().id.index } else { 0 };
+        let awaited = self.pruning.awaited.max(self.catch_up.awaited(chain)).max(gathered);
+        self.view.holdings.replay_floor(chain).max(awaited)
     }
 }
 

@@ -83,6 +83,9 @@ impl Primary {
         if chain.is_disk_hung(now_us) {
             return Some("its log's disk, whose writes hang".into());
         }
+        if view.is_left_behind {
+            return Some("its executor to store a snapshot, which it has not done for minutes".into());
+        }
         if let Some(hindrance) = forcing::hindrance(view).filter(|_| view.forcing.is_held) {
             return Some(hindrance);
         }

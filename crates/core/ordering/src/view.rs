@@ -32,6 +32,9 @@ pub struct View {
     pub layout: Layout,
     /// Every batch is certified before this replica proposes it.
     pub is_strict: bool,
+    /// See [`crate::pruning`].
+    pub is_left_behind: bool,
+    pub most_anchors: u64,
     /// See [`crate::preference`].
     pub leader_region: Option<u8>,
     /// A quorum's syncs take longer than its links.
@@ -85,6 +88,8 @@ impl View {
             incarnation,
             standing,
             is_strict: false,
+            is_left_behind: false,
+            most_anchors: crate::pruning::MOST_ANCHORS,
             leader_region: None,
             waits_for_disks: false,
             slow_round_trip_us: None,

@@ -1,6 +1,8 @@
 //! A primary that is paused many times a second blames nobody for those pauses, but must still notice a failure.
 
-use tidewater_types::machine::Machine;
+use tidewater_types::machine::{Machine, Now, Outbox};
+use tidewater_types::peer::{Stored, ToPrimary};
+use tidewater_types::{NodeId, ReplicaId};
 
 use crate::venue::{ALL, Venue};
 
@@ -83,17 +85,65 @@ fn a_primary_whose_writes_hang_stops_gathering_anchors_and_catches_up_afterwards
     venue.run_until(|venue| venue.replicas[at].primary.stored() >= proposed.index);
 }
 
-/// These executors store no snapshot, as when an archive hangs.
-#[test]
-#[should_panic(expected = "it gathers anchors")]
-fn known_issue_a_primary_whose_archive_hangs_stops_gathering_anchors() {
+fn gauge(venue: &Venue, at: usize, name: &str) -> u64 {
+    venue.replicas[at].primary.status(venue.now()).metrics.iter().find(|it| it.name == name).unwrap().value
+        as u64
+}
+
+/// The executors of `storing` store a snapshot every 100 ms, which may be a peer's. The others' archives hang.
+fn run_with_snapshots(venue: &mut Venue, storing: &[usize], span_ms: u64) {
+    for _ in 0..span_ms / 100 {
+        let (now, index) =
+            (venue.now(), ALL.iter().map(|&at| gauge(venue, at, "committed_index")).max().unwrap());
+        venue.run(100);
+        for &at in storing {
+            let (height, header, done) = Default::default();
+            let snapshot = Stored { index, unarchived: 0 };
+            let executed = ToPrimary::Executed { index, height, header, snapshot, disk_low: false, done };
+            let (from, out) = (NodeId::Executor(ReplicaId(at as u8)), &mut Outbox::default());
+            venue.replicas[at].primary.handle_message(
+                Now { mono_us: now.mono_us + 100_000, ..now },
+                from,
+                executed.into(),
+                out,
+            );
+        }
+    }
+}
+
+fn gathering_few() -> Venue {
     let mut venue = Venue::running();
-    let at = venue.cast()[3];
-    let [before, after] = [10_500, 3_000].map(|span_ms| {
-        venue.run(span_ms);
-        let metrics = venue.replicas[at].primary.status(venue.now()).metrics;
-        let gauge = |name| metrics.iter().find(|it| it.name == name).unwrap().value;
-        gauge("committed_index") - gauge("oldest_anchor")
-    });
-    assert!(after <= before, "it gathers anchors: {before} and then {after}");
+    venue.replicas.iter_mut().for_each(|it| it.primary.gather_at_most(40));
+    run_with_snapshots(&mut venue, ALL, 1_000);
+    venue
+}
+
+#[test]
+fn a_primary_whose_archive_hangs_stops_gathering_anchors_and_catches_up_afterwards() {
+    for hung in [3..4, 1..4] {
+        let venue = &mut gathering_few();
+        let mut storing = venue.cast();
+        let hung = Vec::from_iter(storing.drain(hung));
+        let [before, after] = [10_500, 3_000].map(|span_ms| {
+            let proposed = venue.proposed.id;
+            run_with_snapshots(venue, &storing, span_ms);
+            assert!(venue.has_committed_since(proposed));
+            gauge(venue, hung[0], "committed_index") - gauge(venue, hung[0], "oldest_anchor")
+        });
+        assert!(after <= before, "it gathers anchors: {before} and then {after}");
+        let waiting_for = venue.replicas[hung[0]].primary.status(venue.now()).waiting_for;
+        assert!(waiting_for.unwrap().contains("to store a snapshot"));
+
+        let proposed = venue.proposed.id;
+        run_with_snapshots(venue, ALL, 2_000);
+        assert!(hung.iter().all(|&at| gauge(venue, at, "committed_index") > proposed.index));
+        assert!(venue.are_caught_up(ALL));
+    }
+}
+
+#[test]
+fn primaries_whose_archives_hang_go_on_while_the_venue_needs_their_votes() {
+    let venue = &mut gathering_few();
+    run_with_snapshots(venue, &ALL[..3], 10_500);
+    venue.await_a_commit();
 }
