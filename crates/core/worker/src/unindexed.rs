@@ -21,6 +21,8 @@ const SWEEP_EVERY_MS: u64 = 100;
 /// How far the times of tracked groups reach, either side of the last sweep. They cover the filter's.
 const PAST_MS: u64 = KEY_LIFETIME_MS + 2 * KeyGroup::SPAN_MS;
 const FUTURE_MS: u64 = 2 * KEY_FUTURE_MS;
+/// Beyond this, batches are indexed as they come. It lasts for their keys' lives at a million entries a second.
+const MOST_BYTES: usize = 256 << 20;
 const SPANS: u64 = (PAST_MS + FUTURE_MS) / KeyGroup::SPAN_MS + 1;
 
 /// It begins with the time of the batch's newest group, so that batches expire in order.
@@ -39,7 +41,9 @@ type Span = (HashMap<SenderId, Group, FixedState>, UnixMillis);
 pub struct Unindexed {
     /// Of batches that have yet to come.
     lists: BTreeMap<(LaneId, u64), Vec<KeyGroup>>,
-    batches: BTreeMap<Name, PackedBatch>,
+    /// Each with what it adds to `bytes`, which counts its groups too.
+    batches: BTreeMap<Name, (PackedBatch, usize)>,
+    bytes: usize,
     /// A ring, with a place for each span that is in reach.
     spans: Vec<Span>,
     /// Those that peers have listed, each with the time of its newest group. Nobody else's groups are tracked.
@@ -51,7 +55,14 @@ pub struct Unindexed {
 impl Unindexed {
     pub fn new() -> Self {
         let (lists, batches, senders) = Default::default();
-        Self { lists, batches, spans: (0..SPANS).map(|_| Span::default()).collect(), senders, time: 0 }
+        Self {
+            lists,
+            batches,
+            bytes: 0,
+            spans: (0..SPANS).map(|_| Span::default()).collect(),
+            senders,
+            time: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -74,10 +85,14 @@ impl Unindexed {
         }
     }
 
-    /// Keeps a peer's batch if it was listed, and no key of its groups has come another way. Otherwise it must be indexed now.
+    /// Keeps a peer's batch if it was listed, there is room, and no key of its groups has come another way. Otherwise it must be indexed now.
     pub fn keep(&mut self, packed: &PackedBatch) -> bool {
         let (lane, seq) = (packed.0.lane, packed.0.tip.seq);
         let Some(listed) = self.lists.remove(&(lane, seq)) else { return false };
+        let bytes = packed.0.body.len() + listed.len() * size_of::<(Group, Name)>();
+        if self.bytes + bytes > MOST_BYTES {
+            return false;
+        }
         let name = (listed.iter().map(|group| group.time).max().unwrap_or(0), lane, seq);
         let (source, mut is_alone) = (Some(lane.replica), true);
         for group in listed {
@@ -90,7 +105,8 @@ impl Unindexed {
             }
         }
         if is_alone {
-            self.batches.insert(name, packed.clone());
+            self.bytes += bytes;
+            self.bytes -= self.batches.insert(name, (packed.clone(), bytes)).map_or(0, |(_, bytes)| bytes);
         }
         is_alone
     }
@@ -118,7 +134,13 @@ impl Unindexed {
 
     #[inline]
     fn give_up(&mut self, names: &[Name]) -> Vec<PackedBatch> {
-        names.iter().filter_map(|name| self.batches.remove(name)).collect()
+        names.iter().filter_map(|name| self.remove(name)).collect()
+    }
+
+    fn remove(&mut self, name: &Name) -> Option<PackedBatch> {
+        let (packed, bytes) = self.batches.remove(name)?;
+        self.bytes -= bytes;
+        Some(packed)
     }
 
     /// Forgets the groups whose keys' deadlines have all passed.
@@ -132,10 +154,39 @@ impl Unindexed {
         {
             *groups = HashMap::default();
         }
-        while let Some(batch) = self.batches.first_entry().filter(|it| it.key().0 < first) {
-            batch.remove();
+        while let Some(&name) = self.batches.keys().next().filter(|name| name.0 < first) {
+            self.remove(&name);
         }
         self.lists.retain(|_, groups| groups.iter().any(|group| group.time >= first));
         self.senders.retain(|_, newest| *newest >= first);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tidewater_types::batch::{Batch, LaneKind, Tip};
+    use tidewater_types::{Incarnation, Shard};
+
+    use super::*;
+
+    #[test]
+    fn batches_are_kept_up_to_a_bound_in_bytes_and_again_once_those_have_expired() {
+        let lane = LaneId {
+            replica: ReplicaId(1),
+            shard: Shard(0),
+            incarnation: Incarnation(1),
+            kind: LaneKind::Heavy,
+        };
+        let first = Batch::new(lane, 0, Tip::default(), None, Bytes::from(vec![0; 1 << 20]));
+        let (mut unindexed, mut seqs) = (Unindexed::new(), 1..);
+        for time in [80_000, 160_000] {
+            unindexed.advance(time);
+            let is_kept = |&seq: &u64| {
+                unindexed.note_contents(lane, seq, vec![KeyGroup { time, sender: SenderId(5) }]);
+                unindexed.keep(&PackedBatch(Batch { tip: Tip { seq, ..first.tip }, ..first.clone() }))
+            };
+            assert_eq!(seqs.by_ref().take(400).filter(is_kept).count(), 255);
+        }
     }
 }
