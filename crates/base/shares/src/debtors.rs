@@ -8,7 +8,7 @@
 mod tests;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::mem;
 
 use tidewater_types::cache::{prefetch, prefetch_all};
 
@@ -29,12 +29,26 @@ pub struct Debtors {
     pub parked: Parked,
 }
 
+/// Names a [`List`], and is never 0.
+pub type ListNumber = u32;
+
+/// The debts that end together. A row that has been unparked stays here, and no longer names the list.
+#[derive(Clone, Default)]
+struct List {
+    end: i128,
+    places: Vec<Place>,
+    /// Of the rows that name it. It is free at 0.
+    count: usize,
+}
+
 #[derive(Clone, Default)]
 pub struct Parked {
     /// By what `paid` must reach to end the debt. All who sent one message between two payments have the same, so these are few.
-    ends: BTreeMap<i128, Vec<Place>>,
-    /// By place, where each is in its list.
-    spots: Vec<u32>,
+    ends: BTreeMap<i128, ListNumber>,
+    /// The same again, since most are looked for and few are made.
+    by_hash: foldhash::HashMap<i128, ListNumber>,
+    lists: Vec<List>,
+    free: Vec<ListNumber>,
     count: usize,
     /// As [`Figures::paid`], but it does not wrap.
     paid: i128,
@@ -44,18 +58,40 @@ pub struct Parked {
 
 impl Parked {
     pub fn add(&mut self, place: Place, rows: &mut Table<Row>, figures: &Figures) {
-        let list = self.ends.entry(self.paid + i128::from(rows[place].debt(figures))).or_default();
-        self.spots.resize(self.spots.len().max(place.number() + 1), 0);
-        self.spots[place.number()] = list.len() as u32;
-        list.push(place);
-        self.count_in(true, place, rows, figures);
+        let end = self.paid + i128::from(rows[place].debt(figures));
+        let number = *self.by_hash.entry(end).or_insert_with(|| {
+            let number = self.free.pop().unwrap_or_else(|| {
+                self.lists.push(List::default());
+                self.lists.len() as ListNumber
+            });
+            self.ends.insert(end, number);
+            number
+        });
+        let list = &mut self.lists[number as usize - 1];
+        (list.end, list.count) = (end, list.count + 1);
+        list.places.push(place);
+        rows.unstored_mut(place).parked_in = number;
+        self.count_in(1, &rows[place], figures);
     }
 
-    fn count_in(&mut self, is_parked: bool, place: Place, rows: &mut Table<Row>, figures: &Figures) {
-        let (row, sign) = (rows.unstored_mut(place), if is_parked { 1 } else { -1 });
+    fn remove(&mut self, place: Place, rows: &mut Table<Row>, figures: &Figures) {
+        let number = mem::take(&mut rows.unstored_mut(place).parked_in);
+        let list = &mut self.lists[number as usize - 1];
+        assert!(list.end == self.paid + i128::from(rows[place].debt(figures)), "a parked debt has changed");
+        list.count -= 1;
+        if list.count == 0 {
+            let end = mem::take(list).end;
+            self.ends.remove(&end);
+            self.by_hash.remove(&end);
+            self.free.push(number);
+        }
+        self.count_in(-1, &rows[place], figures);
+    }
+
+    fn count_in(&mut self, sign: isize, row: &Row, figures: &Figures) {
         let weight = i64::from(row.weight) * sign as i64;
         (self.weight, self.owed) = (self.weight + weight, self.owed + row.debt(figures) * weight);
-        (self.count, row.is_parked) = (self.count.wrapping_add_signed(sign), is_parked);
+        self.count = self.count.wrapping_add_signed(sign);
     }
 
     pub fn pay(&mut self, each: Amount) {
@@ -67,8 +103,10 @@ impl Parked {
         (self.ends.last_key_value().map_or(0, |(end, _)| (end - self.paid) as Amount), self.weight)
     }
 
-    fn pop_within(&mut self, level: Amount) -> Option<Vec<Place>> {
-        self.ends.first_entry().filter(|first| first.key() - self.paid <= level.into()).map(|it| it.remove())
+    /// The list that ends first, if that is within `level`, and what it holds. Its rows must then be removed.
+    fn first_within(&mut self, level: Amount) -> Option<(ListNumber, Vec<Place>)> {
+        let (_, &number) = self.ends.first_key_value().filter(|(end, _)| *end - self.paid <= level.into())?;
+        Some((number, mem::take(&mut self.lists[number as usize - 1].places)))
     }
 }
 
@@ -77,20 +115,17 @@ impl Debtors {
         self.listed.len() + self.parked.count
     }
 
-    /// Must come before any change to a parked row's debt or weight.
-    #[cold]
+    /// Must come before any change to a row's debt or weight, and before its holder can become a flooder.
+    #[inline(always)]
     pub fn unpark(&mut self, place: Place, rows: &mut Table<Row>, figures: &Figures) {
-        let Parked { ends, spots, paid, .. } = &mut self.parked;
-        let Entry::Occupied(mut entry) = ends.entry(*paid + i128::from(rows[place].debt(figures))) else {
-            panic!("a parked debt has changed")
-        };
-        let (list, spot) = (entry.get_mut(), spots[place.number()]);
-        assert!(list.swap_remove(spot as usize) == place, "a parked debt has changed");
-        list.get(spot as usize).inspect(|moved| spots[moved.number()] = spot);
-        if list.is_empty() {
-            entry.remove();
+        if rows[place].parked_in != 0 {
+            self.list(place, rows, figures);
         }
-        self.parked.count_in(false, place, rows, figures);
+    }
+
+    #[inline(never)]
+    fn list(&mut self, place: Place, rows: &mut Table<Row>, figures: &Figures) {
+        self.parked.remove(place, rows, figures);
         self.listed.push(place);
     }
 
@@ -106,12 +141,15 @@ impl Debtors {
                 debts.extend(rows.map(|row| (row.debt(figures), row.weight.into())));
             }
             let level = if self.parked.ends.is_empty() { 0 } else { fill(most, debts) };
-            while let Some(ending) = self.parked.pop_within(level) {
+            while let Some((number, ending)) = self.parked.first_within(level) {
                 for places in ending.chunks(TOGETHER) {
                     places.iter().for_each(|&place| prefetch_all(&rows[place]));
-                    places.iter().for_each(|&place| self.parked.count_in(false, place, rows, figures));
+                    for &place in places {
+                        if rows[place].parked_in == number {
+                            self.list(place, rows, figures);
+                        }
+                    }
                 }
-                self.listed.extend(ending);
             }
             if self.listed.len() < debts.len() {
                 return;

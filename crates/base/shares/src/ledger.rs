@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::census::{Census, Period};
 use crate::counts::Counts;
-use crate::debtors::{Debt, Debtors};
+use crate::debtors::{Debt, Debtors, ListNumber};
 use crate::floods::{Floods, SEALS_AWAITED};
 use crate::history::{History, MEMORY_MS};
 use crate::keys::{KeyRow, Part, Rivals, overdraft};
@@ -39,8 +39,9 @@ pub struct Row {
     pub seen: Period,
     pub counts: Counts,
     rivals: Rivals,
+    /// Or 0.
     #[borsh(skip)]
-    pub is_parked: bool,
+    pub parked_in: ListNumber,
 }
 
 impl Row {
@@ -370,10 +371,10 @@ impl Ledger {
                 seen,
                 counts,
                 rivals,
-                is_parked: false,
+                parked_in: 0,
             }
         });
-        if holders[place].is_parked {
+        if may_flood || holders[place].weight != offer.weight {
             debtors[offer.class as usize].unpark(place, holders, figures);
         }
         let row = &mut holders[place];
@@ -437,6 +438,7 @@ impl Ledger {
         cost: u32,
     ) {
         let (price, venue, class) = (self.venue.price(offer, cost), &mut self.venue, offer.class as usize);
+        self.debtors[class].unpark(place, &mut self.holders, &venue.figures[class]);
         let (row, figures) = (&mut self.holders[place], &venue.figures[class]);
         // Credit keeps most of the allowance free for the copies that come in time.
         let drawn = (debt + price - figures.allowance / 5).min(price).min(credit).max(0);

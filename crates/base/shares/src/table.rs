@@ -45,14 +45,6 @@ impl Id {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u32);
 
-impl Place {
-    /// They are given out without gaps.
-    #[inline]
-    pub fn number(self) -> usize {
-        self.0 as usize
-    }
-}
-
 /// Added to a note in the index.
 const NOTE: u32 = 1 << 31;
 
