@@ -231,10 +231,6 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn with_room(count: usize, mean_bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(count * mean_bytes), lengths: Vec::with_capacity(count), end: 0 }
-    }
-
     /// What has been added to `bytes` since the last row is the next.
     #[inline]
     pub fn end_row(&mut self) {

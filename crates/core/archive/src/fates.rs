@@ -18,7 +18,7 @@ use std::io;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::peer::Notice;
 use tidewater_types::quick::RAN_TAG;
-use tidewater_types::{Fate, Height, Key, Outcome, SenderId, cache, codec};
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::columns::{self, Compressor, Rows};
@@ -28,8 +28,6 @@ use crate::{Ranges, record_rows};
 
 /// With more, more keys would share their bits.
 const KEYS_PER_PART: usize = 1_024;
-/// So many wait for memory together.
-const KEYS_AT_ONCE: usize = 64;
 
 /// What a piece says of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,75 +38,88 @@ pub enum Filed {
 }
 
 /// The key's bucket, and the bits that its pointer has.
+#[inline]
 fn hash(sender: SenderId, key: Key, parts: usize) -> (usize, u16) {
     let hash = xxh3_64_with_seed(&key.0, sender.0.into());
     ((hash % parts as u64) as usize, (hash >> 48) as u16)
 }
 
-/// The rows of one part so far.
-struct Bucket {
-    rows: Rows,
-    /// The bits that a pointer has.
-    taken: Box<[u64; 1 << 10]>,
-    last: Height,
+/// Some keys that ran. Nearly all are filed by their heights alone, which cost far less to find than their fates.
+pub trait RanKeys {
+    /// Gives `visit` each key's place, its name, and the height at which it ran.
+    fn each(&self, visit: &mut dyn FnMut(u32, SenderId, Key, Height));
+
+    fn notice(&self, place: u32) -> Notice;
 }
 
-impl Bucket {
-    /// Says whether those bits were free.
-    #[inline]
-    fn point(&mut self, bits: u16, height: Height) -> bool {
-        let (word, bit) = (&mut self.taken[usize::from(bits / 64)], 1 << (bits % 64));
-        if std::mem::replace(word, *word | bit) & bit != 0 {
-            return false;
+impl RanKeys for Vec<Notice> {
+    fn each(&self, visit: &mut dyn FnMut(u32, SenderId, Key, Height)) {
+        for (place, &Notice { sender, key, fate }) in (0..).zip(self) {
+            // No block has the height 0, so any other fate is filed whole.
+            visit(
+                place,
+                sender,
+                key,
+                if let Fate::Ran { outcome, .. } = fate { outcome.height } else { Height(0) },
+            );
         }
-        let step = height.0.wrapping_sub(std::mem::replace(&mut self.last, height).0);
-        let step = i8::try_from(step as i64).unwrap_or_else(|_| {
-            self.rows.push(&height.0.to_le_bytes());
-            0
-        });
-        let [low, high] = bits.to_le_bytes();
-        self.rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
-        true
+    }
+
+    fn notice(&self, place: u32) -> Notice {
+        self[place as usize]
     }
 }
 
+/// A key on its way into a part.
+struct Dealt {
+    height: Height,
+    source: u32,
+    place: u32,
+    bits: u16,
+}
+
 /// There are about `count` keys. `blocks` are the numbers of those that may be pointed at.
+///
+/// It deals all the keys out first, so that one part's table of bits stays in the first cache.
 pub fn encode(
-    keys: impl Iterator<Item = Notice>,
+    sources: &[Box<dyn RanKeys>],
     count: usize,
     blocks: &Ranges,
     pause: Pause,
 ) -> io::Result<Vec<Vec<u8>>> {
-    let (parts, room, mut held) = (count / KEYS_PER_PART + 1, count.min(KEYS_PER_PART * 9 / 8), 0..0);
-    pause()?;
-    let empty = |_| Bucket { rows: Rows::with_room(room, 4), taken: Box::new([0; _]), last: Height(0) };
-    let mut buckets: Vec<_> = (0..parts).map(empty).collect();
-    let mut file = |buckets: &mut [Bucket], (number, bits, notice): (usize, u16, Notice)| {
-        if let Fate::Ran { outcome: Outcome { height, .. }, .. } = notice.fate {
+    let (parts, room) = (count / KEYS_PER_PART + 1, count.min(KEYS_PER_PART * 9 / 8));
+    let mut buckets: Vec<_> = (0..parts).map(|_| Vec::with_capacity(room)).collect();
+    for (source, keys) in (0..).zip(sources) {
+        pause()?;
+        keys.each(&mut |place, sender, key, height| {
+            let (number, bits) = hash(sender, key, parts);
+            buckets[number].push(Dealt { height, source, place, bits });
+        });
+    }
+    let (mut compressor, mut rows, mut held) = (Compressor::new()?, Rows::default(), 0..0);
+    let encode = |bucket: Vec<Dealt>| {
+        pause()?;
+        let (mut taken, mut last) = ([0u64; 1 << 10], Height(0));
+        for Dealt { height, source, place, bits } in bucket {
             if !held.contains(&height.number()) {
                 held = blocks.get(&height.number()).cloned().unwrap_or_default();
             }
-            if !held.is_empty() && buckets[number].point(bits, height) {
-                return;
+            let (word, bit) = (&mut taken[usize::from(bits / 64)], 1 << (bits % 64));
+            if held.is_empty() || height == Height(0) || std::mem::replace(word, *word | bit) & bit != 0 {
+                codec::with_encoding(&sources[source as usize].notice(place), |row| rows.push(row));
+                continue;
             }
+            let step = height.0.wrapping_sub(std::mem::replace(&mut last, height).0);
+            let step = i8::try_from(step as i64).unwrap_or_else(|_| {
+                rows.push(&height.0.to_le_bytes());
+                0
+            });
+            let [low, high] = bits.to_le_bytes();
+            rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
         }
-        codec::with_encoding(&notice, |row| buckets[number].rows.push(row));
+        rows.compress(&mut compressor)
     };
-    let mut loading = Vec::with_capacity(KEYS_AT_ONCE);
-    keys.for_each(|notice| {
-        let (number, bits) = hash(notice.sender, notice.key, parts);
-        cache::prefetch(&buckets[number].taken[usize::from(bits / 64)]);
-        loading.push((number, bits, notice));
-        if loading.len() == KEYS_AT_ONCE {
-            loading.drain(..).for_each(|key| file(&mut buckets, key));
-        }
-    });
-    loading.into_iter().for_each(|key| file(&mut buckets, key));
-    let mut compressor = Compressor::new()?;
-    buckets
-        .into_iter()
-        .map(|mut bucket| pause().and_then(|()| bucket.rows.compress(&mut compressor)))
-        .collect()
+    buckets.into_iter().map(encode).collect()
 }
 
 enum Row {

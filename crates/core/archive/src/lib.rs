@@ -39,7 +39,7 @@ mod transpose;
 pub use archive::{Archive, ReadError};
 pub use catalog::{Catalog, Ranges};
 pub use chunks::{ChunkReader, ChunkWriter};
-pub use fates::{Filed, fate_in};
+pub use fates::{Filed, RanKeys, fate_in};
 pub use fault::Fault;
 pub use input::{Input, InputBytes};
 pub use piece::{Kind, NewPiece, Piece};

@@ -10,6 +10,7 @@ use tidewater_types::UnixMillis;
 use tidewater_types::block::Block;
 use tidewater_types::peer::{Notice, Replay};
 
+use crate::fates::RanKeys;
 use crate::table::Tags;
 use crate::{Input, Ranges, fates, records, table};
 
@@ -120,17 +121,17 @@ impl NewPiece {
     }
 
     /// Every key that ran and was created in `times`, of which there are about `count`. One that ran in one of
-    /// `blocks` takes far less room, and can be read only where that block is archived too. The iterator is run by
+    /// `blocks` takes far less room, and can be read only where that block is archived too. `keys` is called by
     /// [`Self::write`].
     pub fn fates(
         times: Range<UnixMillis>,
-        keys: impl Iterator<Item = Notice> + Send + 'static,
+        keys: impl FnOnce() -> Vec<Box<dyn RanKeys>> + Send + 'static,
         count: usize,
         blocks: Ranges,
     ) -> Self {
         Self {
             piece: Piece::new(Kind::Fates, times),
-            parts: Box::new(move |pause| fates::encode(keys, count, &blocks, pause)),
+            parts: Box::new(move |pause| fates::encode(&keys(), count, &blocks, pause)),
             tags: Tags::new(),
         }
     }
@@ -143,7 +144,7 @@ impl NewPiece {
     /// The same, for keys whose blocks may not have been kept.
     pub fn fates_alone(times: Range<UnixMillis>, keys: Vec<Notice>) -> Self {
         let count = keys.len();
-        Self::fates(times, keys.into_iter(), count, Ranges::new())
+        Self::fates(times, || vec![Box::new(keys)], count, Ranges::new())
     }
 
     /// Returns the length of the file. It flushes `output` about every millisecond, so that it can be held up.

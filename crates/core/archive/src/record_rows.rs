@@ -100,15 +100,19 @@ fn order_at(ran: &[u8]) -> Option<usize> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn xor<const N: usize>(body: &mut [u8], target: usize, source: usize) {
     let source: [u8; N] = body[source..][..N].try_into().expect("it has that length");
     xor_with(body, target, source);
 }
 
-#[inline]
+#[inline(always)]
 fn xor_with<const N: usize>(body: &mut [u8], target: usize, source: [u8; N]) {
-    body[target..][..N].iter_mut().zip(source).for_each(|(byte, other)| *byte ^= other);
+    let target = &mut body[target..][..N];
+    // An iterator over the array is not inlined, and goes a byte at a time.
+    for at in 0..N {
+        target[at] ^= source[at];
+    }
 }
 
 /// XORs each field that most likely repeats another with that one, which leaves zeros. No such field is itself a

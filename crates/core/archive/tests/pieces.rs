@@ -82,7 +82,7 @@ fn notices(blocks: &[(Block, Arc<Replay>)]) -> Vec<Notice> {
 
 fn fates(keys: Vec<Notice>, kept_blocks: Range<u64>) -> NewPiece {
     let count = keys.len();
-    NewPiece::fates(NOW_MS..NOW_MS + 30, keys.into_iter(), count, [kept_blocks].into_iter().collect())
+    NewPiece::fates(NOW_MS..NOW_MS + 30, || vec![Box::new(keys)], count, [kept_blocks].into_iter().collect())
 }
 
 fn archive(pieces: impl IntoIterator<Item = NewPiece>) -> Archive {

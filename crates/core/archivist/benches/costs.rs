@@ -80,8 +80,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     time("fates", &chain, |blocks| {
         write(blocks, &|run| {
             let notices = Vec::from_iter(run.iter().flat_map(|it| it.fates.iter().cloned()));
-            let (count, notices) = (notices.len(), notices.into_iter());
-            NewPiece::fates(0..1, notices, count, numbers.clone())
+            let count = notices.len();
+            NewPiece::fates(0..1, || vec![Box::new(notices)], count, numbers.clone())
         })
     })?;
     time("index", &chain, |blocks| {

@@ -83,15 +83,21 @@ impl Event {
 pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io::Result<()> {
     // Both are of the message whose `Ran` comes next.
     let (mut labelled, mut cancelled) = (None, None);
-    let mut records = (0..).zip(block.records()).peekable();
-    while let Some((place, record)) = records.next() {
+    // Adapters would move each record through memory several times.
+    let (mut records, mut place) = (block.records(), 0);
+    while let Some(record) = records.next() {
         let cursor = Cursor { height: block.header.height, place };
+        place += 1;
         let mut emit = |account, item| visit(account, Row { cursor, time: block.header.time, item });
         match record? {
             Record::Fill(fill) => {
                 for (party, is_maker) in [(fill.maker, true), (fill.taker, false)] {
-                    let is_its_line = |(_, next): &(u32, io::Result<Record>)| matches!(next, Ok(Record::Balance(BalanceChange { account, cause: Cause::Fill { .. }, .. })) if *account == party.account);
-                    let line = records.next_if(is_its_line).and_then(|(_, line)| line.ok());
+                    let mut ahead = records.clone();
+                    let is_its_line = |next: &Record| matches!(next, Record::Balance(BalanceChange { account, cause: Cause::Fill { .. }, .. }) if *account == party.account);
+                    let line = ahead.next().and_then(Result::ok).filter(is_its_line);
+                    if line.is_some() {
+                        (records, place) = (ahead, place + 1);
+                    }
                     emit(party.account, Event::Fill(side_of(fill, party, is_maker, line)));
                 }
             }
@@ -194,6 +200,7 @@ fn of_sender(entry: &Entry, account: Option<AccountId>, effect: Effect) -> Optio
     }
 }
 
+#[inline(always)]
 fn of_message(
     &Entry { sender, key, ref action }: &Entry,
     effect: Effect,

@@ -44,6 +44,10 @@ impl RetiredKeys {
         }
     }
 
+    pub fn live(&self) -> Option<&tidewater_engine::RetiredKeys> {
+        if let Self::Live(keys) = self { Some(keys) } else { None }
+    }
+
     /// Each key that ran, with its [`Fate::Ran`].
     pub fn iter(&self) -> Box<dyn Iterator<Item = (SenderId, Key, Fate)> + '_> {
         match self {

@@ -44,7 +44,7 @@ pub struct Block {
 impl Block {
     /// Fails at a record of a later release. A client that may meet one reads [`Self::known_records`].
     #[inline]
-    pub fn records(&self) -> impl Iterator<Item = io::Result<Record>> {
+    pub fn records(&self) -> impl Iterator<Item = io::Result<Record>> + Clone {
         crate::quick::Records(&self.body)
     }
 }

@@ -47,7 +47,7 @@ const REPLACE_TAG: u8 = 2;
 impl Routed {
     /// Takes one encoded entry off `bytes` and returns it with its key, without decoding the common
     /// actions, whose sizes are fixed.
-    #[inline]
+    #[inline(always)]
     pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
         let (key, rest) = bytes.get(KEY_AT..)?.split_first_chunk()?;
         let attempt_bytes = if Attempt::begins_with(*rest.first()?) { Attempt::BYTES } else { 0 };
@@ -56,10 +56,7 @@ impl Routed {
             PLACE_TAG => PLACE_BYTES,
             CANCEL_TAG => CANCEL_BYTES,
             REPLACE_TAG => REPLACE_BYTES,
-            SIGNATORY_TAG => {
-                borsh::object_length(&<(u8, Signatory, Action)>::deserialize(&mut &action[..]).ok()?).ok()?
-            }
-            _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
+            _ => rare_action_bytes(action)?,
         };
         Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + attempt_bytes + action_bytes)?))
     }
@@ -102,6 +99,17 @@ impl Routed {
     #[inline]
     pub fn rewrite(encoded: &mut [u8], attempt: Attempt) {
         encoded[KEY_AT + size_of::<Key>()..][..Attempt::BYTES].copy_from_slice(&attempt.to_bytes());
+    }
+}
+
+/// With its signatory, if it has one.
+#[inline(never)]
+fn rare_action_bytes(mut action: &[u8]) -> Option<usize> {
+    match *action.first()? {
+        SIGNATORY_TAG => {
+            borsh::object_length(&<(u8, Signatory, Action)>::deserialize(&mut action).ok()?).ok()
+        }
+        _ => borsh::object_length(&Action::deserialize(&mut action).ok()?).ok(),
     }
 }
 

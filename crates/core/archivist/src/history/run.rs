@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use tidewater_archive::{Catalog, Kind, NewPiece, Piece};
+use tidewater_archive::{Catalog, Kind, NewPiece, Piece, RanKeys};
 use tidewater_rules::RetiredKeys;
 use tidewater_runner::Sealed;
 use tidewater_types::block::Block;
 use tidewater_types::peer::{Notice, Replay};
+use tidewater_types::{Height, Key, SenderId};
 
 use super::Item;
 
@@ -74,16 +75,32 @@ impl Run {
     /// Likewise.
     pub fn new_fates(&self, catalog: &Catalog) -> Option<NewPiece> {
         let piece = self.piece(Kind::Fates).filter(|&piece| !catalog.covers(piece))?;
-        let notices = |keys: Arc<RetiredKeys>| -> Vec<Notice> {
-            keys.iter().map(|(sender, key, fate)| Notice { sender, key, fate }).collect()
-        };
         let retired: Vec<_> = self.retired.iter().cloned().collect();
         let (count, mut blocks) =
             (retired.iter().map(|keys| keys.len()).sum(), catalog.held(Kind::Records).clone());
         blocks.extend(self.piece(Kind::Records).map(Piece::range));
-        Some(
-            NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices), count, blocks)
-                .settled_by(&self.replays),
-        )
+        let keys = || retired.into_iter().map(ran_keys).collect();
+        Some(NewPiece::fates(piece.range(), keys, count, blocks).settled_by(&self.replays))
+    }
+}
+
+fn ran_keys(keys: Arc<RetiredKeys>) -> Box<dyn RanKeys> {
+    match keys.live() {
+        Some(_) => Box::new(Live(keys)),
+        None => Box::new(Vec::from_iter(keys.iter().map(|(sender, key, fate)| Notice { sender, key, fate }))),
+    }
+}
+
+/// Keys of the live engine, which are read where they lie.
+struct Live(Arc<RetiredKeys>);
+
+impl RanKeys for Live {
+    fn each(&self, visit: &mut dyn FnMut(u32, SenderId, Key, Height)) {
+        self.0.live().inspect(|keys| keys.each_height(visit));
+    }
+
+    fn notice(&self, place: u32) -> Notice {
+        let (sender, key, fate) = self.0.live().and_then(|keys| keys.at(place)).expect("that key ran");
+        Notice { sender, key, fate }
     }
 }

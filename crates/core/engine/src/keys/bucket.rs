@@ -71,15 +71,20 @@ impl Bucket {
         self.fate_of(&self.rows[self.find(sender, key).ok()?])
     }
 
-    /// A row has too few bits for a leap of 1,024 epochs, so the number of its block says which epoch it is of.
     pub fn fate_of(&self, row: &KeyRow) -> Option<Fate> {
         let mut fate = row.fate(self.first_height)?;
-        if let Fate::Ran { outcome: Outcome { height, .. }, .. } = &mut fate
-            && let Some(start) = self.epoch_starts.iter().rfind(|it| it.number() <= height.number())
-        {
-            *height = height.in_epoch(start.epoch());
+        if let Fate::Ran { outcome: Outcome { height, .. }, .. } = &mut fate {
+            *height = self.height_of(row);
         }
         Some(fate)
+    }
+
+    /// Of a key that ran. A row has too few bits for a leap of 1,024 epochs, so the number of its block says which epoch it is of.
+    #[inline]
+    pub fn height_of(&self, row: &KeyRow) -> Height {
+        let height = row.height(self.first_height);
+        let start = self.epoch_starts.iter().rfind(|it| it.number() <= height.number());
+        start.map_or(height, |start| height.in_epoch(start.epoch()))
     }
 
     #[inline(always)]

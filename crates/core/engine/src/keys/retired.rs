@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
-use tidewater_types::{Fate, Key, SenderId, UnixMillis};
+use tidewater_types::{Fate, Height, Key, SenderId, UnixMillis};
 
 use super::bucket::{Bucket, bucket_number};
+use super::row::Stage;
+use crate::store::prefetch_beyond;
 
 /// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
 pub struct RetiredKeys {
@@ -35,14 +37,31 @@ impl RetiredKeys {
 
     /// Each key that ran, with its [`Fate::Ran`].
     pub fn iter(&self) -> impl Iterator<Item = (SenderId, Key, Fate)> {
-        self.bucket.iter().flat_map(move |bucket| {
-            bucket.rows.iter().filter_map(move |row| {
-                let (sender, key) = row.name().expand(self.last_key());
-                Some((sender, key, bucket.fate_of(row)?))
-            })
-        })
+        (0..self.len() as u32).filter_map(|place| self.at(place))
     }
 
+    /// The same keys, each with its place and only the height at which it ran.
+    pub fn each_height(&self, visit: &mut dyn FnMut(u32, SenderId, Key, Height)) {
+        let Some(bucket) = &self.bucket else { return };
+        for place in 0..bucket.rows.len() as u32 {
+            let row = &bucket.rows[place];
+            prefetch_beyond(std::slice::from_ref(row));
+            if row.stage() == Stage::Ran {
+                let (sender, key) = row.name().expand(self.last_key());
+                visit(place, sender, key, bucket.height_of(row));
+            }
+        }
+    }
+
+    /// The key at a place below [`Self::len`], if it ran.
+    pub fn at(&self, place: u32) -> Option<(SenderId, Key, Fate)> {
+        let bucket = self.bucket.as_ref()?;
+        let row = &bucket.rows[place];
+        let (sender, key) = row.name().expand(self.last_key());
+        Some((sender, key, bucket.fate_of(row)?))
+    }
+
+    #[inline]
     fn last_key(&self) -> Key {
         Key::new(self.created.end - 1, u128::MAX)
     }

@@ -1,5 +1,7 @@
 //! One remembered key in 32 bytes. At full rate there are 18 million of them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size};
@@ -28,6 +30,7 @@ impl Name {
     }
 
     /// `neighbour` is any key of the same bucket.
+    #[inline]
     pub fn expand(self, neighbour: Key) -> (SenderId, Key) {
         (
             SenderId((self.0 >> TAIL_BITS) as u32),
@@ -45,7 +48,7 @@ pub enum Stage {
     Ran,
 }
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshDeserialize)]
 pub struct KeyRow {
     /// A [`Name`]. Its free bits hold the stage, plus the kind of effect once the key has run.
     head: u128,
@@ -53,6 +56,15 @@ pub struct KeyRow {
     content_and_blocks: u64,
     /// The effect's fields.
     detail: u64,
+}
+
+// The derived form makes three writes and is not inlined, and these rows are most of a snapshot.
+impl BorshSerialize for KeyRow {
+    #[inline(always)]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let words = [self.head as u64, (self.head >> 64) as u64, self.content_and_blocks, self.detail];
+        writer.write_all(words.map(u64::to_le_bytes).as_flattened())
+    }
 }
 
 impl KeyRow {
@@ -111,13 +123,19 @@ impl KeyRow {
         }
     }
 
+    /// Of a key that ran.
+    #[inline(always)]
+    pub fn height(&self, first_height: Height) -> Height {
+        first_height.plus(self.content_and_blocks as u32)
+    }
+
     pub fn fate(&self, first_height: Height) -> Option<Fate> {
         let content = self.content();
         match self.stage() {
             Stage::Awaited => None,
             Stage::Queued | Stage::QueuedAndCancelled => Some(Fate::Committed { content }),
             Stage::Ran => {
-                let height = first_height.plus(self.content_and_blocks as u32);
+                let height = self.height(first_height);
                 let effect = unpack((self.head >> NAME_BITS) as u16 - Stage::Ran as u16, self.detail);
                 Some(Fate::Ran { content, outcome: Outcome { height, effect } })
             }

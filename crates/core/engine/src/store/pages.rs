@@ -128,10 +128,6 @@ impl<T, const N: usize> Pages<T, N> {
         self.patch_of.get(place as usize).inspect(|&patch| prefetch(patch));
         page
     }
-
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        (0..self.len as u32).map(|place| &self[place])
-    }
 }
 
 impl<T: Clone + Default, const N: usize> Pages<T, N> {

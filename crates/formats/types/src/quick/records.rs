@@ -11,6 +11,7 @@ use crate::{AccountId, Action, Effect, Entry, Key, MarketId, Price, SenderId, Si
 const LEVEL_TAG: u8 = 5;
 
 /// The records of a block's body, up to the first that is malformed.
+#[derive(Clone)]
 pub struct Records<'a>(pub &'a [u8]);
 
 impl Iterator for Records<'_> {
