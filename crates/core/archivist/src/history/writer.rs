@@ -22,8 +22,8 @@ use super::local::Writes;
 use super::run::Run;
 use super::tail::Tail;
 
-/// The rule for capacity takes a longer backlog for a severe one, and would cut the venue to a trickle for a disk that hangs.
-const MOST_BEHIND_MS: usize = 450;
+/// At this backlog the rule for capacity goes down to 25,000 a second. More would cut the venue to a trickle for a disk that hangs.
+const MOST_BEHIND_MS: usize = 1_000;
 
 /// In bytes of memory.
 #[derive(Clone, Copy, Debug)]
@@ -154,12 +154,12 @@ impl Writer {
         self.runs().map(Run::bytes).sum()
     }
 
-    /// See [`Done::archive_ms`](tidewater_types::peer::Done::archive_ms). It is at its most an eighth of the limit after it has
+    /// See [`Done::archive_ms`](tidewater_types::peer::Done::archive_ms). It is at its most a quarter of the limit after it has
     /// begun, since the venue takes a second or so to slow down.
     pub fn behind_ms(&self) -> u16 {
         let (limit, excess) =
             (self.backlog.derived_bytes, self.bytes().saturating_sub(self.backlog.derived_bytes / 2));
-        (excess.saturating_mul(8 * MOST_BEHIND_MS) / limit.max(1)).min(MOST_BEHIND_MS) as u16
+        (excess.saturating_mul(4 * MOST_BEHIND_MS) / limit.max(1)).min(MOST_BEHIND_MS) as u16
     }
 
     fn is_full(&self) -> bool {

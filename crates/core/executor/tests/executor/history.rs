@@ -215,10 +215,10 @@ fn an_archive_that_falls_behind_asks_for_less_load_well_before_it_gives_records_
     world.trade_ms(1_500, 20);
     assert_eq!(world.node(NODE).reported_archive_ms, 0);
     world.node(NODE).disk.hold_files(Some("records"));
-    while world.metric(NODE, "archive_backlog_bytes") < 1_400_000.0 {
+    while world.metric(NODE, "archive_backlog_bytes") < 1_600_000.0 {
         world.trade_ms(100, 20);
     }
-    assert_eq!(world.node(NODE).reported_archive_ms, 450);
+    assert_eq!(world.node(NODE).reported_archive_ms, 1_000);
     world.node(NODE).disk.hold_files(None);
     world.trade_ms(2_000, 20);
     assert_eq!(
