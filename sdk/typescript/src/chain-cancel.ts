@@ -53,6 +53,8 @@ export class ChainCancel {
   readonly #earlier: Earlier;
   readonly #overflow: Action[];
   readonly #last: Action;
+  /** The orders that the overflow has removed. */
+  #swept = 0;
 
   constructor(
     origin: Origin,
@@ -86,12 +88,18 @@ export class ChainCancel {
       if (again instanceof Failure || !hasWorked(again)) return unknown();
       if (isReused && !foundNothing(again)) fate = again;
     }
-    return (await this.#endAgentsOrders(sent)) ? fate : unknown();
+    if (!(await this.#endAgentsOrders(sent))) return unknown();
+    if (fate instanceof Failure || fate.effect.type !== "swept") return fate;
+    return { ...fate, effect: { type: "swept", orders: fate.effect.orders + this.#swept } };
   }
 
   /** Sends the last message, once the others have run. */
   async #send(key: Key | undefined, isResent: boolean): Promise<Tracker | undefined> {
-    for (const action of this.#overflow) if (!hasWorked(await this.#insist(action))) return undefined;
+    for (const action of this.#overflow) {
+      const effect = effectOf(await this.#insist(action));
+      if (effect?.type !== "swept") return undefined;
+      this.#swept += effect.orders;
+    }
     const tracker = new Tracker(this.#origin, this.#last, { key, isResent });
     tracker.pending.state.subscribe((state) => {
       if (state.type !== "ran" && state.type !== "failed") this.pending.state.set(state);

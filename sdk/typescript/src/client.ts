@@ -4,14 +4,13 @@ import { type ConnectionState, Keeper } from "./keeper.js";
 import { Link } from "./link.js";
 import type { Observable } from "./observable.js";
 import { type Options, settingsOf } from "./options.js";
-import { Reader } from "./reader.js";
+import { QueryRoom, Reader } from "./reader.js";
 import { Sender, type Shared } from "./sender.js";
 import type { Signer } from "./signer.js";
 import { Semaphore } from "./waiting.js";
 
 /** The sender that needs no login. */
 const PUBLIC = 2 ** 32 - 2;
-const QUERIES_IN_FLIGHT = 32;
 
 /** A connection to a venue, which moves to another gateway when its own fails. */
 export class Client {
@@ -33,7 +32,7 @@ export class Client {
     this.#shared = {
       link: this.#link,
       chains: new Chains(),
-      queries: new Semaphore(QUERIES_IN_FLIGHT),
+      queries: new QueryRoom(),
       windows: { exit: window(), cancel: window(), make: window(), take: window(), none: window() },
     };
     this.public = new Reader(this.#link, this.#shared.queries, PUBLIC);

@@ -64,6 +64,10 @@ export class Clock {
     return clamp(...this.#read());
   }
 
+  ageMs(key: Key): number {
+    return this.nowMs() - createdMs(key);
+  }
+
   /** A UUIDv7 above every earlier key, except any so far ahead that the venue would never take it. */
   freshKey(): Key {
     const [local, low, high] = this.#read();

@@ -57,6 +57,8 @@ export class Keeper {
   readonly #failedAt = new Map<string, number>();
   /** The first, and then the second. */
   #slots: Slot[] = [];
+  /** They were not greeted in time, and others are dialled. While no gateway is ready, one may still be the first. */
+  readonly #stragglers = new Set<Slot>();
   #backoff = new Backoff();
   #failures = 0;
   #dialAt = 0;
@@ -87,6 +89,7 @@ export class Keeper {
   /** The link has been closed. */
   stop(): void {
     clearTimeout(this.#timer);
+    this.#dropStragglers();
     for (const slot of this.#slots.toReversed()) this.#close(slot);
     this.#show();
   }
@@ -202,13 +205,19 @@ export class Keeper {
     const gateway = this.#gateways.reduce((best, it) => (precedes(rank(it), rank(best)) ? it : best));
     const session = new Session(this.#link, gateway, {
       ready: (connection, hello) => this.#opened(slot, connection, hello.height),
-      ended: (why) => this.#leave(slot, why),
+      overdue: (why) => {
+        if (!this.#link.first) this.#stragglers.add(slot);
+        this.#leave(slot, why);
+      },
+      ended: (why) => this.#stragglers.delete(slot) || this.#leave(slot, why),
     });
     const slot: Slot = { gateway, beganAt: time, session, height: 0, stuckSince: Infinity, isWell: false };
     this.#slots.push(slot);
   }
 
   #opened(slot: Slot, connection: Connection, height: number): void {
+    if (this.#stragglers.delete(slot)) this.#slots.pop()?.session.close();
+    this.#dropStragglers();
     if (this.#link.first) {
       this.#link.pair.secondOpened(now());
     } else {
@@ -220,6 +229,11 @@ export class Keeper {
     // A venue that makes no blocks must not look live each time that it is dialled again.
     slot.isWell = height > this.#highest;
     this.#publish();
+  }
+
+  #dropStragglers(): void {
+    for (const { session } of this.#stragglers) session.close();
+    this.#stragglers.clear();
   }
 
   #leave(slot: Slot, why: string): void {
@@ -242,7 +256,7 @@ export class Keeper {
   }
 
   #close(slot: Slot): void {
-    slot.session.close();
+    if (!this.#stragglers.has(slot)) slot.session.close();
     if (slot.connection) this.#link.pair.closed(now(), slot === this.#slots[0]);
     this.#slots = this.#slots.filter((it) => it !== slot);
     this.#publish();

@@ -2,15 +2,21 @@
 export interface Observable<T> {
   readonly value: T;
   /** Calls `listener` now, and after each change. Returns the function that stops that. */
-  subscribe(listener: (value: T) => void): () => void;
+  readonly subscribe: (listener: (value: T) => void) => () => void;
 }
 
 export class Cell<T> implements Observable<T> {
   #listeners: Set<{ listener: (value: T) => void }> | undefined;
+  #bound: Observable<T>["subscribe"] | undefined;
 
   constructor(public value: T) {}
 
-  subscribe(listener: (value: T) => void): () => void {
+  /** It is made when it is first wanted, since every message has a state and few are watched. */
+  get subscribe(): Observable<T>["subscribe"] {
+    return (this.#bound ??= (listener) => this.#subscribe(listener));
+  }
+
+  #subscribe(listener: (value: T) => void): () => void {
     const entry = { listener };
     listener(this.value);
     (this.#listeners ??= new Set()).add(entry);

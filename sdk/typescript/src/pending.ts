@@ -27,7 +27,7 @@ export interface Pending {
   outcome(): Promise<Outcome>;
 }
 
-const SENDING: MessageState = { type: "sending" };
+export const SENDING: MessageState = { type: "sending" };
 export const ACKED: MessageState = { type: "acked" };
 export const IN_DOUBT: MessageState = { type: "in_doubt" };
 

@@ -3,7 +3,7 @@ import { persist } from "./asking.js";
 import { TidewaterError } from "./errors.js";
 import type { Link } from "./link.js";
 import { Subscription, type UpdateOf } from "./subscription.js";
-import type { Semaphore } from "./waiting.js";
+import { Semaphore } from "./waiting.js";
 
 /** The queries whose answer has another's type. */
 const ANSWERED_AS = { withdrawals: "ledger", own_grants: "grants" } as const;
@@ -22,12 +22,22 @@ export type AnswerTo<Q extends api.Query> = Extract<
 const bySymbol = <T>(items: T[], symbol: (item: T) => string): Map<string, T> =>
   new Map(items.map((it) => [symbol(it), it]));
 
+/** The venue takes far more look-ups at once than other queries, and a lost link leaves whole windows to look up. */
+export class QueryRoom {
+  readonly #lookUps = new Semaphore(4096);
+  readonly #others = new Semaphore(32);
+
+  for(query: api.Query): Semaphore {
+    return query.type === "fate" ? this.#lookUps : this.#others;
+  }
+}
+
 /** Queries and subscriptions. `Client.public` is one that needs no login, for market data. */
 export class Reader {
   /** @internal */
   constructor(
     protected readonly link: Link,
-    private readonly queries: Semaphore,
+    private readonly queries: QueryRoom,
     /** The sender's number. */
     readonly id: number,
   ) {}
@@ -37,7 +47,8 @@ export class Reader {
     // What it is told meanwhile does not count, or a busy client's gateway might never catch up.
     const { link, id } = this;
     const { told, patience } = link;
-    await this.queries.acquire();
+    const room = this.queries.for(query);
+    if (!(await room.acquireBefore(patience))) throw link.unreachable();
     try {
       const choose = () => link.reader(patience, id);
       const answer = await persist(link, id, patience, choose, (asker) => asker.askInOrder(query, told));
@@ -46,7 +57,7 @@ export class Reader {
       }
       return answer as AnswerTo<Q>;
     } finally {
-      this.queries.release();
+      room.release();
     }
   }
 

@@ -7,8 +7,8 @@ import { Armed, Switch } from "./disconnect.js";
 import { describe, FateUnknown, Refused, Unreachable, untold } from "./errors.js";
 import type { Link } from "./link.js";
 import { effectOf, type Pending, Progress, type Settled } from "./pending.js";
-import { Reader } from "./reader.js";
-import { type Origin, type Sending, Tracker } from "./tracker.js";
+import { type QueryRoom, Reader } from "./reader.js";
+import { mayPass, type Origin, type Sending, Tracker } from "./tracker.js";
 import { now, Semaphore, Signal } from "./waiting.js";
 
 const NOT_COVERED: Problem = {
@@ -16,21 +16,30 @@ const NOT_COVERED: Problem = {
   message: "the venue has not confirmed the switch that cancels on disconnect",
 };
 
+const OLD_KEY_MS = KEY_LIFETIME_MS / 2;
+
 const NO_ROOM: Problem = { code: "unavailable", message: "the client's window had no room for it in time" };
 
 /** One call of the program's, which may send many messages. */
 interface Call {
   readonly at: number;
+  readonly isList: boolean;
   hasWaited: boolean;
 }
 
-type Submission = Sending & { key: Key; calledAt: number; isResent: boolean; window: Semaphore };
+type Submission = Sending & {
+  key: Key;
+  calledAt: number;
+  isResent: boolean;
+  isListed: boolean;
+  window: Semaphore;
+};
 
 /** What the senders of one client have in common. */
 export interface Shared {
   readonly link: Link;
   readonly chains: Chains;
-  readonly queries: Semaphore;
+  readonly queries: QueryRoom;
   /** One for each class, so that no cancel waits for room behind orders. */
   readonly windows: Record<Class | "none", Semaphore>;
 }
@@ -80,7 +89,7 @@ export class Sender extends Reader {
    */
   async executeAll(actions: Iterable<Action>): Promise<Settled[]> {
     const [fates, ended] = [[] as (Settled | undefined)[], new Signal()];
-    const [nextKey, call] = [this.link.clock.reserveKeys(), { at: now(), hasWaited: false }];
+    const [nextKey, call] = [this.link.clock.reserveKeys(), { at: now(), isList: true, hasWaited: false }];
     let unsettled = 0;
     for (const action of actions) {
       const [place, key] = [fates.push(undefined) - 1, nextKey()];
@@ -88,10 +97,13 @@ export class Sender extends Reader {
         const started = this.#start(action, key, call, {});
         const pending = started instanceof Promise ? await started : started;
         unsettled += 1;
-        pending.whenSettled((fate) => {
+        const end = (fate: Settled): void => {
           fates[place] = fate;
           if (--unsettled === 0) ended.notify();
-        });
+        };
+        const isShortLived = isNeverTooLate(action) && this.link.clock.ageMs(pending.key) > OLD_KEY_MS;
+        if (isShortLived) void this.#outliveKey(pending, snapshot(action)).then(end);
+        else pending.whenSettled(end);
       } catch (error) {
         // Throwing would lose the fates of those that have been sent.
         fates[place] = new Refused(key, { code: "invalid", message: describe(error) });
@@ -101,11 +113,17 @@ export class Sender extends Reader {
     return fates as Settled[];
   }
 
+  /** Sends the message again, under a fresh key, if its old one comes to nothing. */
+  async #outliveKey(pending: Pending, action: Action): Promise<Settled> {
+    const fate = await pending.fate;
+    return mayPass(fate) && !(fate instanceof FateUnknown) ? (await this.submit(action)).fate : fate;
+  }
+
   /** Sends a message under a fresh key. It waits only for room in the window. */
   async submit(action: Action, options: SubmitOptions = {}): Promise<Pending> {
     const key = options.key === undefined ? this.link.clock.freshKey() : canonical(options.key);
     if (key === undefined) throw new TypeError("`key` is not a UUID");
-    return this.#start(action, key, { at: now(), hasWaited: false }, options);
+    return this.#start(action, key, { at: now(), isList: false, hasWaited: false }, options);
   }
 
   /**
@@ -120,6 +138,7 @@ export class Sender extends Reader {
       key,
       calledAt: call.at,
       isResent,
+      isListed: call.isList,
       window,
       yieldsToThrottle: options.retryThrottled === false,
     };
@@ -137,7 +156,6 @@ export class Sender extends Reader {
       await window.acquire();
       if (this.#needsTheTime(action, how)) {
         await this.link.outlastLeap(how.calledAt + this.link.settings.patienceMs).catch(untold);
-        how.key = this.link.clock.freshKey();
       }
       return this.#send(action, how);
     }
@@ -167,9 +185,10 @@ export class Sender extends Reader {
   /** The message has room. */
   #send(action: Action, how: Submission): Progress {
     if (isNeverTooLate(action)) {
-      const time = now();
-      if (!how.isResent && time - how.calledAt > KEY_LIFETIME_MS / 2) how.key = this.link.clock.freshKey();
-      how.calledAt = time;
+      // A new key would put it after the rest of its list, and a cancel-all would then stop those orders.
+      const keptMs = how.isListed ? KEY_LIFETIME_MS : OLD_KEY_MS;
+      if (!how.isResent && this.link.clock.ageMs(how.key) > keptMs) how.key = this.link.clock.freshKey();
+      how.calledAt = now();
     } else if (this.#switch && mayRest(action) && this.#switch.verdictOn(how.key) !== true) {
       how.covered = (until) => this.#covered(how.key, until);
     }

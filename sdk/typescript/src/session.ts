@@ -11,10 +11,14 @@ import { Backoff, now, type Timer, within } from "./waiting.js";
 const PROTOCOL_VERSION = 1;
 const TURNS_PER_SILENCE = 8;
 const LOGINS_IN_FLIGHT = 64;
+// After many failures, Chromium holds each new socket back for up to this long.
+const HELD_BACK_MS = 5000;
 
 export interface SessionEvents {
   /** The first senders are logged in. */
   ready(connection: Connection, hello: ReplyHello): void;
+  /** It has not been greeted in time, and goes on for a little longer. */
+  overdue(why: string): void;
   ended(why: string): void;
 }
 
@@ -65,7 +69,9 @@ export class Session {
     const heardAt = this.#connection?.heardAt ?? -Infinity;
     this.#silentTurns = heardAt === this.#heardAt ? this.#silentTurns + 1 : 0;
     this.#heardAt = heardAt;
-    if (this.#silentTurns >= TURNS_PER_SILENCE) this.#end("it went silent");
+    const overdueMs = (this.#silentTurns / TURNS_PER_SILENCE - 1) * this.#link.settings.silenceMs;
+    if (overdueMs >= (this.#connection ? 0 : HELD_BACK_MS)) this.#end("it went silent");
+    else if (overdueMs === 0) this.#events.overdue("it went silent");
     else void this.#connection?.ping();
   }
 

@@ -56,12 +56,19 @@ export class SigningKey implements Signer {
   }
 }
 
-/** Answers a challenge in such a way that only the gateway which `identity` stands for can use the answer. */
+/**
+ * Answers a challenge in such a way that only the gateway which `identity` stands for can use the answer. A gateway
+ * cannot say which login it could not read, so a malformed one would cost every sender its connection.
+ */
 export async function signLogin(signer: Signer, challenge: string, identity: Bytes): Promise<string> {
+  if (!/^[0-9a-f]{64}$/i.test(signer.publicKey))
+    throw new TypeError("a signer's `publicKey` is 64 hex digits, with no 0x before them");
   const hash = new Uint8Array(await subtle().digest("SHA-256", identity));
-  return toHex(
+  const signature = toHex(
     await signer.sign(Uint8Array.of(...utf8("tidewater login v1"), ...fromHex(challenge), ...hash)),
   );
+  if (!/^[0-9a-f]{128}$/.test(signature)) throw new TypeError("a signer's `sign` must give 64 bytes");
+  return signature;
 }
 
 /** The action by which the sender `minter`, and no other, can register `agent` as its agent. */

@@ -67,6 +67,7 @@ export class Subscription<U extends Update> implements AsyncIterableIterator<Del
   #hasMoved = false;
   #atLimitSince: number | undefined;
   #backoff = new Backoff();
+  #stopResuming: (() => void) | undefined;
 
   private constructor(link: Link, sender: number, topic: Topic, from: number | undefined) {
     this.#link = link;
@@ -102,6 +103,7 @@ export class Subscription<U extends Update> implements AsyncIterableIterator<Del
 
   close(): void {
     this.#state.set("closed");
+    this.#stopResuming?.();
     this.#unsubscribe();
   }
 
@@ -176,8 +178,11 @@ export class Subscription<U extends Update> implements AsyncIterableIterator<Del
 
   async #resume(): Promise<void> {
     try {
-      await this.#link.sleep(this.#backoff.nextMs());
-      await this.#subscribe(Infinity);
+      await new Promise<void>((resolve, reject) => {
+        this.#stopResuming = resolve;
+        const paused = this.#link.sleep(this.#backoff.nextMs());
+        paused.then(() => this.#subscribe(Infinity)).then(resolve, reject);
+      });
     } catch (error) {
       if (!this.#isOver()) throw error;
     }

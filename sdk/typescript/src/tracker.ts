@@ -16,7 +16,7 @@ import { type Connection, Encoded, type Final, MAX_MESSAGE_BYTES } from "./conne
 import { explain, lacksDetails } from "./details.js";
 import { Expired, Failure, FateUnknown, KeyReused, Refused, untold } from "./errors.js";
 import type { Link } from "./link.js";
-import { ACKED, IN_DOUBT, Progress, type Settled } from "./pending.js";
+import { ACKED, IN_DOUBT, Progress, SENDING, type Settled } from "./pending.js";
 import type { Reader } from "./reader.js";
 import type { Told } from "./told.js";
 import { Backoff, now, type Semaphore, within } from "./waiting.js";
@@ -285,6 +285,7 @@ export class Tracker implements Message {
       return untold(error);
     }
     if (now() >= this.retryUntil) return undefined;
+    if (this.pending.state.value.type === "retrying") this.pending.state.set(SENDING);
     return new Promise((resolve) => this.#send(connection, (...copy) => resolve(copy)));
   }
 

@@ -28,7 +28,9 @@ impl Sender {
         let told = lock(&link.told).clone();
         let mut was_refused = false;
         let asking = async {
-            let _room = self.client().shared.queries.acquire().await;
+            let shared = &self.client().shared;
+            let room = if matches!(query, Query::Fate { .. }) { &shared.look_ups } else { &shared.queries };
+            let _room = room.acquire().await;
             let (mut backoff, mut failed) = (Backoff::new(), None);
             loop {
                 let connection = match link.instead_of(failed.as_ref(), self.id()) {

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 const LIFETIME: Duration = Duration::from_millis(KEY_LIFETIME_MS);
+pub const OLD_KEY_MS: u64 = KEY_LIFETIME_MS / 2;
 
 /// One call of the program's, which may send many messages.
 pub struct Call {
@@ -31,10 +32,6 @@ pub fn is_never_too_late(action: &Action) -> bool {
 impl Call {
     pub fn now() -> Self {
         Self { at: Instant::now(), has_waited: false }
-    }
-
-    pub fn has_old_keys(&self) -> bool {
-        self.at.elapsed() > LIFETIME / 2
     }
 
     /// `None` if the call has had to wait, and is now older than `limit`.

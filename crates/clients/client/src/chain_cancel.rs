@@ -32,6 +32,8 @@ struct ChainCancel {
     overflow: Vec<Action>,
     /// This has the caller's key.
     last: Action,
+    /// The orders that the overflow has removed.
+    swept: u32,
 }
 
 fn has_worked(effect: Effect) -> bool {
@@ -65,14 +67,18 @@ pub fn cancel_chains(
     earlier: Earlier,
 ) -> impl Future<Output = Result<Explained, Failure>> + use<> {
     let ((overflow, last), key) = (messages(&asked, &earlier), asked.key);
-    let cancel = ChainCancel { sender: sender.without_switch(), asked, earlier, overflow, last };
+    let mut cancel =
+        ChainCancel { sender: sender.without_switch(), asked, earlier, overflow, last, swept: 0 };
     let sent = cancel.overflow.is_empty().then(|| cancel.track(cancel.last.clone(), key, is_resent));
     async move {
         let sent = match sent {
             Some(sent) => sent,
             None => cancel.send(Some(key), is_resent).await?.1,
         };
-        let outcome = cancel.settle(sent).await?;
+        let mut outcome = cancel.settle(sent).await?;
+        if let Effect::Swept { orders } = &mut outcome.effect {
+            *orders += cancel.swept;
+        }
         if !matches!(outcome.effect, Effect::Rejected(_)) {
             cancel.earlier.free_links();
         }
@@ -81,7 +87,7 @@ pub fn cancel_chains(
 }
 
 impl ChainCancel {
-    async fn settle(&self, mut sent: Tracker) -> Result<Outcome, Failure> {
+    async fn settle(&mut self, mut sent: Tracker) -> Result<Outcome, Failure> {
         let (mut outcome, is_reused) = match sent.settle().await {
             Ok((outcome, _)) => (outcome, false),
             Err(Failure::KeyReused) => (self.recall().await?, true),
@@ -112,30 +118,31 @@ impl ChainCancel {
     }
 
     /// Sends the last message, once the others have run.
-    async fn send(&self, key: Option<Key>, is_resent: bool) -> Result<(Key, Tracker), Failure> {
+    async fn send(&mut self, key: Option<Key>, is_resent: bool) -> Result<(Key, Tracker), Failure> {
         for action in &self.overflow {
-            if !self.insist(action.clone()).await {
+            let Some(Effect::Swept { orders }) = self.insist(action.clone()).await else {
                 return Err(Failure::Unknown);
-            }
+            };
+            self.swept += orders;
         }
         let key = key.unwrap_or_else(|| self.sender.client().fresh_key());
         Ok((key, self.track(self.last.clone(), key, is_resent)))
     }
 
-    /// Sends a cancel of the client's own, and says if it has worked. It can do no harm twice, so a new key follows a failure.
-    async fn insist(&self, action: Action) -> bool {
+    /// Sends a cancel of the client's own. It can do no harm twice, so a new key follows a failure.
+    async fn insist(&self, action: Action) -> Option<Effect> {
         let client = self.sender.client();
         let (give_up, mut backoff) = (Instant::now() + client.link.options.patience, Backoff::new());
         loop {
             let asked_ms = match self.track(action.clone(), client.fresh_key(), false).settle().await {
-                Ok((outcome, _)) => return has_worked(outcome.effect),
+                Ok((outcome, _)) => return Some(outcome.effect),
                 Err(Failure::Refused(Refusal::Throttled { retry_after_ms, .. })) => retry_after_ms,
-                Err(Failure::Refused(refusal)) if !may_pass(&refusal) => return false,
+                Err(Failure::Refused(refusal)) if !may_pass(&refusal) => return None,
                 Err(_) => 0,
             };
             let due = Instant::now() + Duration::from_millis(asked_ms.into()) + backoff.next_wait();
             if due >= give_up {
-                return false;
+                return None;
             }
             sleep_until(due).await;
         }
@@ -164,7 +171,7 @@ impl ChainCancel {
             return true;
         }
         let cancels = self.earlier.maybe_agents().map(|order| self.insist(Action::Cancel { order }));
-        join_all(cancels).await.into_iter().all(|has_worked| has_worked)
+        join_all(cancels).await.into_iter().all(|effect| effect.is_some_and(has_worked))
     }
 
     /// Whether the last message ran under rules 7. One more copy of its key can do nothing but show that.

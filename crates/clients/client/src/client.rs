@@ -21,6 +21,8 @@ use crate::link::{Link, lock};
 use crate::{Error, Options, Sender};
 
 const QUERIES_IN_FLIGHT: usize = 32;
+/// The venue takes far more of these at once, and a lost link leaves whole windows to look up.
+const LOOK_UPS_IN_FLIGHT: usize = 4096;
 
 /// A connection to a venue. Clones share it, and it closes when the last clone and sender are dropped.
 #[derive(Clone)]
@@ -33,6 +35,7 @@ pub(crate) struct Shared {
     /// One for each class and one for the operator, so that no cancel waits for room behind orders.
     pub windows: [Arc<Semaphore>; Class::ALL.len() + 1],
     pub queries: Semaphore,
+    pub look_ups: Semaphore,
     pub chains: Mutex<Chains>,
     /// Names this client's dead-man switches. It is never 0.
     pub number: u32,
@@ -76,6 +79,7 @@ impl Client {
             has_budgets: AtomicBool::new(false),
             switches: Mutex::default(),
             queries: Semaphore::new(QUERIES_IN_FLIGHT),
+            look_ups: Semaphore::new(LOOK_UPS_IN_FLIGHT),
             keeper,
         });
         link.patiently(async { Ok(link.connection(None).await) }).await?;

@@ -45,7 +45,7 @@ impl Sender {
             return answer.clone();
         }
         let put = Instant::now();
-        let answer = timeout(self.client().link.options.silence, Box::pin(self.probe())).await;
+        let answer = timeout(self.client().link.options.patience, Box::pin(self.probe())).await;
         let answer = answer.ok().flatten().unwrap_or(Err(Refusal::Unavailable));
         is_known.store(answer == Ok(true), Relaxed);
         // A lasting refusal is this sender's alone.
@@ -79,6 +79,7 @@ impl Sender {
     }
 
     /// Asks whether the venue knows some request, over a new connection. A gateway that cannot read it has said no.
+    /// It takes several round trips, so only a gateway's silence ends it early.
     pub(crate) async fn ask_apart<F: Future<Output = Option<Result<bool, Refusal>>>>(
         &self,
         ask: impl FnOnce(Arc<Connection>) -> F,
@@ -94,7 +95,7 @@ impl Sender {
             }
         };
         tokio::select! {
-            answer = asking => answer,
+            answer = session::while_alive(link, &connection, asking) => answer.ok()?,
             Err(end) = connection.read(reader) => end.to_string().contains(UNKNOWN_ACTION).then_some(Ok(false)),
             _ = connection.write(writer) => None,
         }

@@ -63,10 +63,10 @@ impl Sender {
         let asking = async {
             let mut backoff = Backoff::new();
             while !is_known.load(Relaxed) {
-                match timeout(link.options.silence, Box::pin(self.ask_apart(ask))).await {
-                    Ok(Some(Ok(true))) => is_known.store(true, Relaxed),
-                    Ok(Some(answer)) => return answer.is_ok(),
-                    _ => backoff.wait().await,
+                match Box::pin(self.ask_apart(ask)).await {
+                    Some(Ok(true)) => is_known.store(true, Relaxed),
+                    Some(answer) => return answer.is_ok(),
+                    None => backoff.wait().await,
                 }
             }
             false

@@ -7,16 +7,17 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use tidewater_types::block::OrderRef;
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use crate::call::{Call, is_never_too_late};
+use crate::call::{Call, OLD_KEY_MS, is_never_too_late};
 use crate::chain_cancel::cancel_chains;
 use crate::chains::{Announced, Placed, cancelled};
 use crate::disconnect::Switch;
-use crate::fate::{Explained, Tracker};
+use crate::fate::{Explained, Tracker, may_pass};
 use crate::link::lock;
 use crate::{Client, Failure};
 
@@ -76,7 +77,12 @@ impl Sender {
         let (mut in_flight, mut fates) = (VecDeque::new(), Vec::new());
         let (keys, mut call) = (lock(&self.client.link.clock).reserve_keys(), Call::now());
         for (action, key) in actions.into_iter().zip(keys) {
-            in_flight.push_back(self.start(key, Origin::Client, &mut call, action).await);
+            let again = is_never_too_late(&action).then(|| action.clone());
+            let pending = self.start(key, Origin::List, &mut call, action).await;
+            in_flight.push_back(match again {
+                Some(action) if self.age_ms(pending.key) > OLD_KEY_MS => self.outlive_key(pending, action),
+                _ => pending,
+            });
             while let Some(done) = in_flight.pop_front_if(|pending| pending.task.is_finished()) {
                 fates.push(done.await);
             }
@@ -85,6 +91,24 @@ impl Sender {
             fates.push(pending.await);
         }
         fates
+    }
+
+    /// Sends the message again, under a fresh key, if its old one comes to nothing.
+    fn outlive_key(&self, Pending { key, task }: Pending, action: Action) -> Pending {
+        let sender = self.without_switch();
+        let task = tokio::spawn(async move {
+            match task.await.unwrap_or(Err(Failure::Unknown)) {
+                Err(Failure::Expired) => {}
+                Err(Failure::Refused(why)) if may_pass(&why) => {}
+                fate => return fate,
+            }
+            sender.submit(action).await.task.await.unwrap_or(Err(Failure::Unknown))
+        });
+        Pending { key, task }
+    }
+
+    fn age_ms(&self, key: Key) -> u64 {
+        self.client.now().saturating_sub(key.created())
     }
 
     /// Sends a message under a fresh key. It waits only for room in the window.
@@ -106,19 +130,20 @@ impl Sender {
     async fn start(&self, mut key: Key, origin: Origin, call: &mut Call, action: Action) -> Pending {
         let (shared, name) = (self.client.shared.clone(), |key| OrderRef { sender: self.id(), key });
         let is_resent = origin == Origin::Saved;
-        let _announced = (origin != Origin::Client && action.predecessor().is_some())
+        let is_own_key = matches!(origin, Origin::Client | Origin::List);
+        let _announced = (!is_own_key && action.predecessor().is_some())
             .then(|| Announced::new(&self.client.shared.chains, name(key), &action, is_resent));
         let window = &shared.windows[action.class().map_or(Class::ALL.len(), |class| class as usize)];
         let limit = (!is_never_too_late(&action)).then_some(self.client.link.options.retry_for);
         let room = call.room(window, limit).await;
-        if limit.is_none() && origin == Origin::Client {
+        if limit.is_none() && is_own_key {
             // After a sleep, its key may have expired before it was made.
-            let has_leapt = lock(&self.client.link.clock).has_leapt();
-            if has_leapt {
+            if lock(&self.client.link.clock).has_leapt() {
                 let until = call.at + self.client.link.options.patience;
                 _ = Box::pin(timeout_at(until, self.client.outlast_leap())).await;
             }
-            if has_leapt || call.has_old_keys() {
+            // A new key would put it after the rest of its list, and a cancel-all would then stop those orders.
+            if self.age_ms(key) > if origin == Origin::List { KEY_LIFETIME_MS } else { OLD_KEY_MS } {
                 key = self.client.fresh_key();
             }
         }
@@ -172,6 +197,8 @@ impl Sender {
 enum Origin {
     /// The caller learns it only once the message has room.
     Client,
+    /// The client's too, and later messages of the same call have greater ones.
+    List,
     Caller,
     /// It may have been sent before.
     Saved,

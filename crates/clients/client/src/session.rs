@@ -85,7 +85,7 @@ async fn timeout_while_running<T>(limit: Duration, work: impl Future<Output = T>
 }
 
 /// Waits for `work` for as long as the gateway answers pings. Nothing else watches it before it is ready.
-async fn while_alive<T>(
+pub async fn while_alive<T>(
     link: &Link,
     connection: &Connection,
     work: impl Future<Output = T>,

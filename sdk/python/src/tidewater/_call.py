@@ -9,6 +9,7 @@ from ._time import KEY_LIFETIME_MS
 from .actions import Action, CancelAll, Prices, RetireKey, Revoke, TrafficClass
 
 _LIFETIME_S = KEY_LIFETIME_MS / 1000
+OLD_KEY_MS = KEY_LIFETIME_MS // 2
 
 
 def is_never_too_late(action: Action, kind: TrafficClass | None) -> bool:
@@ -21,14 +22,13 @@ def is_never_too_late(action: Action, kind: TrafficClass | None) -> bool:
 class Call:
     """One call of the program's, which may send many messages."""
 
-    __slots__ = ("_has_waited", "_now_s", "at_s")
+    __slots__ = ("_has_waited", "_now_s", "at_s", "keeps_keys_ms")
 
-    def __init__(self) -> None:
+    def __init__(self, is_list: bool = False) -> None:
         self._now_s = asyncio.get_running_loop().time
         self.at_s, self._has_waited = self._now_s(), False
-
-    def has_old_keys(self) -> bool:
-        return self._now_s() - self.at_s > _LIFETIME_S / 2
+        # A new key would put a message after the rest of its list, and a cancel-all would stop those orders.
+        self.keeps_keys_ms = KEY_LIFETIME_MS if is_list else OLD_KEY_MS
 
     async def take_room(self, window: asyncio.Semaphore, limit_s: float | None) -> bool:
         """It fails if the call has had to wait, and is now older than `limit_s`."""

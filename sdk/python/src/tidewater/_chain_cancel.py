@@ -74,6 +74,8 @@ class ChainCancel:
         # Copied, so that no later change to it can make a retry differ.
         self._asked, self._earlier = copy.deepcopy(asked), earlier
         *self._overflow, self._last = _messages(self._asked, earlier, reader.id)
+        self._swept = 0
+        """The orders that the overflow has removed."""
         self._sent = None if self._overflow else self._track(self._last, key, is_resent=is_resent)
 
     async def settle(self) -> Outcome | Failure:
@@ -95,13 +97,19 @@ class ChainCancel:
             assert isinstance(again, Outcome)
             found_nothing = again.effect in (Swept(0), Cancelled(None, Decimal(0))) or _is_gone(again.effect)
             fate = again if is_reused and not found_nothing else fate
-        return fate if await self._end_agents_orders(sent) else FateUnknown(self._key)
+        if not await self._end_agents_orders(sent):
+            return FateUnknown(self._key)
+        if isinstance(fate.effect, Swept):
+            return Outcome(fate.height, Swept(fate.effect.orders + self._swept))
+        return fate
 
     async def _send(self, key: UUID | None, is_resent: bool = False) -> Tracker | None:
         """Sends the last message, once the others have run."""
         for action in self._overflow:
-            if not _has_worked(await self._insist(action)):
+            fate = await self._insist(action)
+            if not (isinstance(fate, Outcome) and isinstance(fate.effect, Swept)):
                 return None
+            self._swept += fate.effect.orders
         return self._track(self._last, key, is_resent=is_resent)
 
     async def _insist(self, action: Action) -> Outcome | Failure:

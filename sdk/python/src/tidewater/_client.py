@@ -9,12 +9,10 @@ from ._keeper import Keeper
 from ._keys import SigningKey
 from ._link import Link
 from ._options import Options
-from ._reader import Reader
+from ._reader import QueryRoom, Reader
 from ._sender import Sender
 from ._wire import PUBLIC
 from .errors import Unreachable
-
-_QUERIES_IN_FLIGHT = 32
 
 
 class Client:
@@ -24,7 +22,7 @@ class Client:
         self._link = Link(options)
         self._shared = Shared(
             windows=defaultdict(lambda: asyncio.Semaphore(options.window)),
-            queries=asyncio.Semaphore(_QUERIES_IN_FLIGHT),
+            queries=QueryRoom(),
             tasks=set(),
             chains=Chains(),
         )

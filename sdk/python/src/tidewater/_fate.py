@@ -18,7 +18,7 @@ from ._attempt import Attempt
 from ._chains import Chains, cancelled
 from ._connection import Connection
 from ._link import Link
-from ._reader import Reader
+from ._reader import QueryRoom, Reader
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
 from .actions import Action, Amend, CancelAll, Place, Prices, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
@@ -47,7 +47,7 @@ class Shared(NamedTuple):
 
     windows: Mapping[TrafficClass | None, asyncio.Semaphore]
     """One for each class, so that no cancel waits for room behind orders."""
-    queries: asyncio.Semaphore
+    queries: QueryRoom
     tasks: set[asyncio.Task[Any]]
     chains: Chains
 

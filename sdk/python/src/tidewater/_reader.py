@@ -26,10 +26,21 @@ def _present(value: T | None) -> T:
     return value
 
 
+class QueryRoom:
+    """The venue takes far more look-ups at once than other queries, and a lost link leaves whole windows to
+    look up."""
+
+    def __init__(self) -> None:
+        self._look_ups, self._others = asyncio.Semaphore(4096), asyncio.Semaphore(32)
+
+    def of(self, kind: str) -> asyncio.Semaphore:
+        return self._look_ups if kind == "fate" else self._others
+
+
 class Reader:
     """Queries and subscriptions. `Client.public` gives one that needs no login, for market data."""
 
-    def __init__(self, link: Link, queries: asyncio.Semaphore, sender: int) -> None:
+    def __init__(self, link: Link, queries: QueryRoom, sender: int) -> None:
         self.id = sender
         self._link = link
         self._queries = queries
@@ -238,7 +249,7 @@ class Reader:
         # What it is told meanwhile does not count, or a busy client's gateway might never catch up.
         link, told, backoff = self._link, self._link.told, Backoff()
         failed: Connection | None = None
-        async with link.patiently(), self._queries:
+        async with link.patiently(), self._queries.of(kind):
             while True:
                 connection = link.instead_of(failed, self.id) or await link.reader(self.id)
                 try:

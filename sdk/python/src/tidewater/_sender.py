@@ -1,17 +1,18 @@
 """A logged-in key pair, and how it sends messages."""
 
 import asyncio
+import copy
 import math
 from collections import deque
 from collections.abc import Generator, Iterable
 from typing import Any
 from uuid import UUID
 
-from ._call import Call, is_never_too_late
+from ._call import OLD_KEY_MS, Call, is_never_too_late
 from ._chain_cancel import ChainCancel
 from ._connection import Connection
 from ._disconnect import Armed, Switch, may_rest
-from ._fate import Pauses, Shared, Tracker
+from ._fate import Pauses, Shared, Tracker, may_pass
 from ._link import Link
 from ._reader import Reader
 from .actions import (
@@ -77,10 +78,15 @@ class Sender(Reader):
         room within `retry_for_s` of it is refused. So is a malformed message."""
         in_flight: deque[Pending] = deque()
         fates = []
-        keys, call = self._link.clock.reserve_keys(), Call()
+        keys, call = self._link.clock.reserve_keys(), Call(is_list=True)
         for count, (action, key) in enumerate(zip(actions, keys, strict=False), 1):
             try:
-                in_flight.append(await self._start(action, key, call))
+                pending = await self._start(action, key, call)
+                is_old = self._link.clock.age_ms(pending.key) > OLD_KEY_MS
+                if is_old and is_never_too_late(action, traffic_class(action)):
+                    outliving = asyncio.create_task(self._outlive_key(pending, copy.deepcopy(action)))
+                    pending = Pending(pending.key, outliving)
+                in_flight.append(pending)
             except (AttributeError, TypeError, ValueError) as error:
                 # Raising it would lose the fates of those that have been sent.
                 fate: asyncio.Future[Outcome | Failure] = asyncio.Future()
@@ -92,6 +98,12 @@ class Sender(Reader):
                 while in_flight and in_flight[0].done():
                     fates.append(await in_flight.popleft().fate())
         return fates + [await pending.fate() for pending in in_flight]
+
+    async def _outlive_key(self, pending: Pending, action: Action) -> Outcome | Failure:
+        """Sends the message again, under a fresh key, if its old one comes to nothing."""
+        fate = await pending.fate()
+        is_in_vain = may_pass(fate) and not isinstance(fate, FateUnknown)
+        return await (await self.submit(action)).fate() if is_in_vain else fate
 
     async def submit(self, action: Action, *, key: UUID | None = None) -> Pending:
         """Sends a message under a fresh key. It waits only for room in the window.
@@ -117,11 +129,12 @@ class Sender(Reader):
         if not await call.take_room(window, limit_s):
             return Pending(key, self._send(action, key, is_resent=is_resent, withheld=_NO_ROOM).fate)
         try:
-            if limit_s is None and not is_resent and (call.has_old_keys() or self._link.clock.has_leapt()):
+            if limit_s is None and not is_resent:
                 # After a sleep, its key may have expired before it was made.
                 if self._link.clock.has_leapt():
                     await self._link.outlast_leap(call.at_s + self._link.options.patience_s)
-                key = self._link.clock.fresh_key()
+                if self._link.clock.age_ms(key) > call.keeps_keys_ms:
+                    key = self._link.clock.fresh_key()
             if isinstance(action, Cancel | CancelMany) and (
                 chains := self._cancel_chains(action, key, is_resent, window)
             ):

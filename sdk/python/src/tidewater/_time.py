@@ -58,6 +58,9 @@ class Clock:
         local, low, high = self._read_ms()
         return min(max(local, low), high)
 
+    def age_ms(self, key: UUID) -> int:
+        return self.now_ms() - created_ms(key)
+
     def _read_ms(self) -> tuple[int, int, int]:
         """The local clock, and the bounds of the venue's."""
         local, monotonic = time.time_ns() // 1_000_000, time.monotonic_ns() // 1_000_000

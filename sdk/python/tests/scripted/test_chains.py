@@ -190,8 +190,8 @@ async def test_names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sen
         old = [venue.client.fresh_key() for _ in range(200)]
         links = [await failed_link(sender, peer, key) for key in old]
         cancel = await sender.submit(tw.CancelMany([OrderName(sender.id, key) for key in links]))
-        swept = ran("swept", orders=1)
-        for verdict, keys in ((IN_DOUBT, old[:199]), (swept, old[:199]), (swept, old[199:])):
+        most, one = ran("swept", orders=199), ran("swept", orders=1)
+        for verdict, keys in ((IN_DOUBT, old[:199]), (most, old[:199]), (one, old[199:])):
             assert (await peer.judge(verdict))["action"]["orders"] == [
                 *naming(sender, *keys)["orders"],
                 DIVIDER,
@@ -200,7 +200,7 @@ async def test_names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sen
         assert (last["key"], last["action"]) == (str(cancel.key), naming(sender, *links))
         for _ in old:
             await peer.judge(GONE)
-        assert (await cancel).effect == tw.outcomes.Swept(0)
+        assert (await cancel).effect == tw.outcomes.Swept(200)
 
 
 GONE = ran("rejected", reason="order_gone", message="")

@@ -110,6 +110,8 @@ class Player:
                 end_s = time.monotonic() + first / 1000
                 await self.until(lambda: time.monotonic() >= end_s, line)
                 assert not self.unclaimed, line
+            case "age":
+                await asyncio.sleep(first / 1000)
             case "connected":
                 await self.until(lambda: any(it.gateway == first and it.senders for it in self.peers), line)
                 await asyncio.sleep(0.02)

@@ -59,7 +59,7 @@ test("a message shows when it is retried, in doubt and acked", async () => {
   await venue.take(THROTTLED);
   reply(await venue.take({ type: "ack" }), RAN);
   await pass(5);
-  expect(types(states)).toEqual(["sending", "retrying", "in_doubt", "acked", "ran"]);
+  expect(types(states)).toEqual(["sending", "retrying", "sending", "in_doubt", "acked", "ran"]);
 });
 
 test("a message is in doubt while a silent gateway holds it", async () => {

@@ -93,6 +93,9 @@ class Player {
       case "always":
         this.rules.unshift(values);
         break;
+      case "age":
+        await pass(number);
+        break;
       case "quiet": {
         const end = performance.now() + number;
         await this.until(() => performance.now() >= end, line);

@@ -236,7 +236,7 @@ async fn names_that_do_not_fit_are_cancelled_before_the_callers_key_is_sent() {
     for _ in old {
         peer.judge(ran(GONE.effect)).await;
     }
-    assert_eq!(cancel.await, Ok(SWEPT_NONE));
+    assert_eq!(cancel.await, Ok(Outcome { effect: Effect::Swept { orders: 200 }, ..DONE }));
 }
 
 /// Sends a cancel again whose key has run as one that swept nothing, and gives its repeat that verdict.

@@ -193,6 +193,29 @@ async fn the_plain_switch_is_renewed_until_the_clients_own_is_armed_and_is_then_
 }
 
 #[tokio::test]
+async fn the_question_may_take_longer_than_the_silence_while_its_gateway_answers_pings() {
+    let mut venue = Venue::of(1, 0).await;
+    venue.is_finalized.store(true, Relaxed);
+    let silence = venue.options.silence;
+    venue.options.patience = 10 * silence;
+    let (sender, mut peer) = venue.login().await;
+    let slow_gateway = async {
+        let mut apart = venue.accept().await;
+        let (id, _) = apart.copy().await;
+        for height in 101..113 {
+            peer.height.store(height, Relaxed);
+            tokio::time::advance(silence / 8).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        apart.reply(client::Reply::Copy { id, arrived: DONE.height, verdict: RAN });
+        let switch = tokio::time::timeout(silence / 2, next_switch(&mut peer, RAN)).await;
+        switch.expect("the answer was not waited for")
+    };
+    let (armed, (number, _)) = tokio::join!(sender.cancel_on_disconnect(HOUR), slow_gateway);
+    assert!(armed.is_ok() && number.is_some(), "it has armed the switch that all clients share");
+}
+
+#[tokio::test]
 async fn a_key_with_too_many_switches_is_told_so() {
     let mut venue = Venue::of(1, 0).await;
     venue.is_finalized.store(true, Relaxed);

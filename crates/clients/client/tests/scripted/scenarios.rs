@@ -230,6 +230,8 @@ impl Player {
                 self.until(|_| (Instant::now() >= end).then_some(())).await;
                 assert!(self.unclaimed.is_empty(), "{line}: there was {:?}", self.unclaimed);
             }
+            // Keys go by the real clock, which this runtime's falls behind on a busy machine.
+            "age" => std::thread::sleep(Duration::from_millis(number)),
             "connected" => {
                 let is_ready = |it: &Peer| it.gateway == gateway && it.pinged().now_or_never().is_some();
                 self.until(|it| it.peers.iter().any(is_ready).then_some(())).await;

@@ -1,4 +1,4 @@
-/** This SDK's open bugs, which docs/known-issues.md describes. Each test is expected to fail, and says how. */
+/** What a lost link or one bad signer costs the client, and what its states say meanwhile. */
 
 import { expect, test } from "vitest";
 
@@ -7,10 +7,6 @@ import { HEIGHT, pass, reply, signer, Venue } from "./gateway.js";
 
 const CANCEL: api.Action = { type: "cancel", order: "09090909-0909-7909-8909-090909090909" };
 const RAN = { type: "outcome", duplicate: false, outcome: { height: HEIGHT, effect: { type: "done" } } };
-
-function fails(name: string, failure: RegExp, body: () => Promise<void>): void {
-  test(name, () => expect(body()).rejects.toThrow(failure));
-}
 
 /** Lets time pass, while the venue answers each request with what `answer` gives. */
 async function serve(venue: Venue, forMs: number, answer: (request: api.Request) => object): Promise<void> {
@@ -32,7 +28,7 @@ function loseLink(venue: Venue): void {
 }
 
 // A round trip of 1 s stands in for ten times the messages, which would make the test slow.
-fails("known_issue_every_fate_is_learnt_after_a_lost_link", /\d+ of 400 fates are unknown/, async () => {
+test("every fate is learnt after a lost link", async () => {
   const venue = new Venue();
   const [sender] = await venue.login();
   const fates = Promise.allSettled(Array.from({ length: 400 }, () => sender.execute(CANCEL)));
@@ -46,12 +42,11 @@ fails("known_issue_every_fate_is_learnt_after_a_lost_link", /\d+ of 400 fates ar
     return type === "query" ? { type: "fate", fate: { type: "never_ran" } } : { type: "expired" };
   });
   const unknown = (await fates).filter((it) => it.status === "rejected" && it.reason instanceof FateUnknown);
-  expect(unknown.length, "it learnt no fate").toBeLessThan(300);
   expect(unknown.length, `${unknown.length} of 400 fates are unknown`).toBe(0);
 });
 
 // After many failures, Chromium holds each new socket back for 1 to 5 s.
-fails("known_issue_a_socket_that_the_browser_delays_is_waited_for", /the cancel was refused/, async () => {
+test("a socket that the browser delays is waited for", async () => {
   const venue = new Venue();
   const direct = dialOf(venue);
   let delayMs = 0;
@@ -74,7 +69,7 @@ fails("known_issue_a_socket_that_the_browser_delays_is_waited_for", /the cancel 
   expect(await isRefusedAfter(3000), "the cancel was refused").toBe(false);
 });
 
-fails("known_issue_a_malformed_login_drops_no_connection", /it made \d+ new connections/, async () => {
+test("a malformed login drops no connection", async () => {
   const venue = new Venue();
   const direct = dialOf(venue);
   // A login has no `id`, so a gateway that cannot read one can only say so of the whole connection.
@@ -88,15 +83,18 @@ fails("known_issue_a_malformed_login_drops_no_connection", /it made \d+ new conn
     return { ...socket, send };
   };
   const [, client] = await venue.login(1, { dial });
-  const login = client
-    .login({ ...signer("6"), publicKey: `0x${signer("6").publicKey}` })
-    .catch(() => "failed");
-  await pass(11_000);
-  expect(await login).toBe("failed");
+  for (const flaw of [
+    { publicKey: `0x${signer("6").publicKey}` },
+    { sign: () => Promise.resolve(new Uint8Array(65)) },
+  ]) {
+    const login = client.login({ ...signer("6"), ...flaw }).catch((error: unknown) => error);
+    await pass(11_000);
+    expect(await login).toBeInstanceOf(TypeError);
+  }
   expect(venue.peers.length, `it made ${venue.peers.length - 1} new connections`).toBe(1);
 });
 
-fails("known_issue_a_message_that_is_sent_again_is_no_longer_retrying", /it may have run/, async () => {
+test("a message that is sent again is no longer retrying", async () => {
   const venue = new Venue();
   const [sender] = await venue.login();
   const { state } = await sender.submit(CANCEL);
@@ -106,7 +104,7 @@ fails("known_issue_a_message_that_is_sent_again_is_no_longer_retrying", /it may 
   expect(state.value.type, "it may have run").not.toBe("retrying");
 });
 
-fails("known_issue_closing_a_subscription_in_an_outage_ends_its_loop", /its reader still waits/, async () => {
+test("closing a subscription in an outage ends its loop", async () => {
   const venue = new Venue();
   const [sender] = await venue.login();
   const feed = await sender.subscribe({ type: "trades", market: "A" }, { from: 1 });
@@ -120,9 +118,10 @@ fails("known_issue_closing_a_subscription_in_an_outage_ends_its_loop", /its read
   expect(hasEnded, "its reader still waits").toBe(true);
 });
 
-fails("known_issue_subscribe_works_as_a_bare_function", /undefined \(reading 'value'\)/, async () => {
+test("subscribe works as a bare function", async () => {
   const [sender] = await new Venue().login();
-  // eslint-disable-next-line @typescript-eslint/unbound-method -- `useSyncExternalStore` takes it so.
   const { subscribe } = (await sender.submit(CANCEL)).state;
-  subscribe(() => undefined)();
+  const seen: string[] = [];
+  subscribe(({ type }) => seen.push(type))();
+  expect(seen).toEqual(["sending"]);
 });
