@@ -60,8 +60,18 @@ async fn it_shows_the_crash() {
 }
 
 #[tokio::test]
-async fn its_known_issues_still_show() {
-    playwright("known-issues.spec").await;
+async fn its_sums_and_words_are_right() {
+    playwright("words.spec").await;
+}
+
+#[tokio::test]
+async fn it_does_only_what_was_meant() {
+    playwright("intent.spec").await;
+}
+
+#[tokio::test]
+async fn its_notices_are_true() {
+    playwright("notices.spec").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

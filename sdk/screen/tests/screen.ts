@@ -91,7 +91,9 @@ export class Screen {
       expect(++presses, "presses of a page that looked live").toBeLessThanOrEqual(3);
       await expect(this.submitButton).toBeEnabled();
       await press();
-    } while ((await this.ticket.innerText()).includes("The page is not live, so it places no order."));
+    } while (
+      /The page is not live, so it places no order|Nothing was sent/.test(await this.ticket.innerText())
+    );
   }
 
   submit(): Promise<void> {

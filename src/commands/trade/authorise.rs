@@ -57,7 +57,7 @@ impl Code {
         ensure!(view.owner == owner.id(), "only the owner of account {account} can authorise a browser");
         ensure!(
             self.0.iter().all(|key| key.is_for(owner.id())),
-            "this code was made for another owner: give the screen the owner's number {}",
+            "this code has a wrong digit, or was made for another owner: copy it again, and give the screen the owner's number {}",
             owner.id()
         );
         let [trader, supervisor] = self.0;

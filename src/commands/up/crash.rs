@@ -141,13 +141,21 @@ impl Crash {
             return Ok(());
         }
         self.is_holding = false;
-        let newest = Span { newest_first: true, limit: 1, ..Span::default() };
+        let newest = Span { newest_first: true, limit: 100, ..Span::default() };
         let fills = self.victim.fill_history(self.account, newest).await?;
-        let fill = &fills.rows.first().context("her position went without a fill")?.item;
+        let last = fills.rows.first().context("her position went without a fill")?.item;
+        let (mut turnover, mut lots, mut fees) = (0, 0, Money(0));
+        for fill in fills.rows.iter().map(|row| row.item).take_while(|it| it.side == last.side) {
+            turnover += u128::from(fill.price.0) * u128::from(fill.size.0);
+            lots += u64::from(fill.size.0);
+            fees.0 += fill.fee.0;
+        }
         self.tell(format!(
-            "{VICTIM}'s position was closed by {} at {}, and {} of her money is left. The story repeats in a moment.",
-            fill.kind.name(),
-            market.spec.format_price(fill.price),
+            "{VICTIM}'s position was closed by {} at an average of {}, with {} in fees and penalties. {} of her money is \
+             left. The story repeats in a moment.",
+            last.kind.name(),
+            market.spec.format_average(turnover, lots),
+            cents(fees),
             cents(self.victim.account(self.account).await?.balance),
         ));
         Ok(())

@@ -24,6 +24,7 @@ export class BadField extends Error {}
 export function readAmount(name: string, typed: string, step: string): string {
   const text = typed.trim();
   if (text === "") throw new BadField(`Enter a ${name}.`);
+  if (/^[-−]/.test(text)) throw new BadField(`The ${name} must be above 0.`);
   if (!/^(\d{1,20}\.?\d{0,20}|\.\d{1,20})$/.test(text)) {
     throw new BadField(`The ${name} must be a number, with a point before any decimals and no commas.`);
   }

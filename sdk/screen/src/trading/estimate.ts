@@ -5,14 +5,16 @@ import type { Book, FeeRates, Margin, Market, OpenOrder, Order, Side } from "../
 
 import { larger, smaller, toStep, ZERO } from "./decimal";
 
+/** The size of the account's open orders on each side, and at each price. */
+export type OpenSizes = Record<Side, Big> & { at: Map<string, Big> };
+
 /** All that an estimate depends on. */
 export interface Situation {
   market: Market;
   mark: string;
   book: Book;
   margin: Margin;
-  /** The size of the account's open orders on each side. */
-  open: Record<Side, Big>;
+  open: OpenSizes;
   /** The holder's own, if it has any. */
   fees: FeeRates | null;
 }
@@ -22,6 +24,8 @@ export interface Estimate {
   taken: Big;
   /** What would neither fill nor rest. */
   dropped: Big;
+  /** It reaches one of the account's own orders, which the venue would remove. */
+  meetsOwn: boolean;
   value: Big;
   averagePrice: Big | null;
   fee: Big;
@@ -56,9 +60,12 @@ export const positionIn = (margin: Margin, symbol: string) =>
 export const available = (margin: Margin): Big =>
   larger(ZERO, Big(margin.equity).minus(margin.initial_margin));
 
-export function openSizes(orders: OpenOrder[], symbol: string): Record<Side, Big> {
-  const open = { buy: ZERO, sell: ZERO };
-  for (const it of orders) if (it.market === symbol) open[it.side] = open[it.side].plus(it.remaining);
+export function openSizes(orders: OpenOrder[], symbol: string): OpenSizes {
+  const open = { buy: ZERO, sell: ZERO, at: new Map<string, Big>() };
+  for (const { side, price, remaining } of orders.filter((it) => it.market === symbol)) {
+    open[side] = open[side].plus(remaining);
+    open.at.set(price, (open.at.get(price) ?? ZERO).plus(remaining));
+  }
   return open;
 }
 
@@ -81,7 +88,11 @@ function limitOf(order: Order, mark: Big): Big {
 }
 
 /** A stop is taken to fill at its limit, or at its trigger if it has none. */
-function expectLegs(situation: Situation, order: Order, size: Big): { now: Leg[]; later: Leg[] } {
+function expectLegs(
+  situation: Situation,
+  order: Order,
+  size: Big,
+): { now: Leg[]; later: Leg[]; meetsOwn?: boolean } {
   const direction = sign(order.side);
   const leg = (size: Big, price: Big, role: keyof FeeRates, mark: Big): Leg => {
     return {
@@ -101,17 +112,21 @@ function expectLegs(situation: Situation, order: Order, size: Big): { now: Leg[]
   const limit = limitOf(order, mark);
   const levels = order.side === "buy" ? situation.book.asks : situation.book.bids;
   const now: Leg[] = [];
-  let left = size;
+  let [left, meetsOwn] = [size, false];
   for (const level of order.time_in_force === "post_only" ? [] : levels) {
     if (left.eq(0) || Big(level.price).minus(limit).times(direction).gt(0)) break;
-    const part = smaller(left, Big(level.size));
-    now.push(leg(part, Big(level.price), "taker_fee_ppm", mark));
+    const own = situation.open.at.get(level.price) ?? ZERO;
+    meetsOwn ||= own.gt(0);
+    const part = smaller(left, Big(level.size).minus(own));
+    if (part.gt(0)) now.push(leg(part, Big(level.price), "taker_fee_ppm", mark));
     left = left.minus(part);
   }
-  if (left.eq(0)) return { now, later: [] };
+  if (left.eq(0)) return { now, later: [], meetsOwn };
   if (order.time_in_force === "fill_or_kill") return { now: [], later: [] };
   const rests = order.price && order.time_in_force !== "immediate_or_cancel";
-  return { now, later: rests ? [leg(left, limit, "maker_fee_ppm", limit)] : [] };
+  // One that rests beyond the mark fills without the mark's coming to it.
+  const markThen = (direction > 0 ? smaller : larger)(limit, mark);
+  return { now, later: rests ? [leg(left, limit, "maker_fee_ppm", markThen)] : [], meetsOwn };
 }
 
 const closable = (held: Big, side: number): Big => larger(ZERO, held.times(-side));
@@ -188,18 +203,25 @@ export function estimate(situation: Situation, order: Order): Estimate {
   const size = order.reduce_only
     ? smaller(Big(order.size), closable(held, sign(order.side)))
     : Big(order.size);
-  const { now, later } = expectLegs(situation, order, size);
+  const { now, later, meetsOwn = false } = expectLegs(situation, order, size);
   const legs = [...now, ...later];
 
   const [traded, resting] = [total(now, (it) => it.size), total(later, (it) => it.size)];
   const added = heldMargin(situation, traded, resting).minus(heldMargin(situation, ZERO, ZERO));
-  const margin = larger(ZERO, added);
+  // An order that turns the position round first frees all of its margin.
+  const closed = smaller(traded.plus(resting).abs(), closable(held, sign(order.side))).times(
+    sign(order.side),
+  );
+  const opening = traded.abs().gt(closed.abs()) ? traded : closed;
+  const afterClosing = heldMargin(situation, opening, traded.plus(resting).minus(opening));
+  const margin = larger(larger(ZERO, added), afterClosing.minus(heldMargin(situation, closed, ZERO)));
   const fee = total(legs, (it) => it.fee);
   const loss = total(legs, (it) => it.size.times(it.price.minus(it.mark)));
   const [filled, value] = [traded.plus(resting).abs(), total(legs, (it) => it.size.abs().times(it.price))];
   return {
     taken: traded.abs(),
     dropped: size.minus(filled),
+    meetsOwn,
     value,
     averagePrice: filled.gt(0) ? value.div(filled) : null,
     fee,

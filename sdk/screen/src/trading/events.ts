@@ -54,7 +54,7 @@ function eventOf(
     const deal = (isBuy: boolean) => `${isBuy ? "Bought" : "Sold"} ${amount(size)} at ${amount(price)}.`;
     if (maker?.account === account && maker.order?.sender === sender) {
       return {
-        title: `Your order in ${market} filled`,
+        title: `Your order in ${market} traded`,
         report: { tone: "good", text: deal(taker_side === "sell") },
       };
     }
@@ -72,18 +72,37 @@ function eventOf(
   }
   if (record.type === "fired" && record.name.sender === sender) return firing(record, earlier());
   if (record.type === "removed" && record.order.sender === sender && !ASKED_FOR.includes(record.cause.type)) {
+    if (record.cause.type === "reduce_only") {
+      const text = "The position no longer needs all of it.";
+      return {
+        title: `Your reduce-only order in ${record.market} was cut or ended`,
+        report: { tone: "good", text },
+      };
+    }
     const text = `Cause: ${words(record.cause.type).toLowerCase()}.`;
     return { title: `The venue removed your order in ${record.market}`, report: { tone: "bad", text } };
   }
   return undefined;
 }
 
+/** Those that say the same become one, which says how many they were. */
+function counted(events: Event[]): Event[] {
+  const counts = new Map<string, [Event, number]>();
+  for (const event of events) {
+    const said = `${event.title} ${event.report.text}`;
+    counts.set(said, [event, (counts.get(said)?.[1] ?? 0) + 1]);
+  }
+  return [...counts.values()].map(([{ title, report }, count]) => ({
+    title,
+    report: count > 1 ? { ...report, text: `${report.text.slice(0, -1)} (${count} times).` } : report,
+  }));
+}
+
 /** Of this browser's orders, and of the account's positions. Its agents' orders may be thousands a second. */
 export function eventsOf(records: api.Record[], account: number, sender: number): Event[] {
   const events: Event[] = [];
-  for (const event of records.flatMap(
-    (it, at) => eventOf(it, () => records.slice(0, at), account, sender) ?? [],
-  )) {
+  const each = records.flatMap((it, at) => eventOf(it, () => records.slice(0, at), account, sender) ?? []);
+  for (const event of counted(each)) {
     const last = events.at(-1);
     if (last?.title !== event.title) events.push(event);
     else if (last.report.text.length < 60)

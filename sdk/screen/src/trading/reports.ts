@@ -68,7 +68,9 @@ function reportPlaced({ filled, resting }: api.EffectPlaced, details: api.Detail
     isResting && `Placed: ${amount(resting)} is on the book.`,
     dropped.gt(0) && `The other ${amount(dropped)} did not fill.`,
   ];
-  return good(parts.filter(Boolean).join(" "));
+  // Part of a position that was to be closed may be left.
+  const isShort = dropped.gt(0) && action?.type === "place" && action.order.reduce_only;
+  return (isShort ? bad : good)(parts.filter(Boolean).join(" "));
 }
 
 function reportSwept({ orders }: api.EffectSwept, action?: Action): Report {
@@ -93,7 +95,9 @@ export function reportOutcome({ effect, details }: Outcome, action?: Action): Re
       return good(
         action?.type === "place" || action?.type === "replace"
           ? "Placed: it waits for its trigger."
-          : "Done.",
+          : action
+            ? "Done."
+            : "It has run.",
       );
   }
 }
@@ -138,8 +142,8 @@ export function reportState(state: MessageState, action?: Action): Report {
 }
 
 /** `undefined` while it may still run. */
-export function reportFate(fate: api.Fate): Report | undefined {
-  if (fate.type === "ran") return reportOutcome(fate.outcome);
+export function reportFate(fate: api.Fate, action?: Action): Report | undefined {
+  if (fate.type === "ran") return reportOutcome(fate.outcome, action);
   if (fate.type === "too_old")
     return bad("This page cannot find out. Look in the order history to see whether it ran.");
   return fate.type === "never_ran" ? EXPIRED : undefined;

@@ -4,12 +4,14 @@ import { useEffect, useMemo, useState } from "react";
 import type { Client } from "tidewater-perps";
 
 import { type Desk, desk as deskSource } from "./account";
-import { areAuthorised, authoriseByDemo, type Keys, loadKeys } from "./keys";
-import { describe, polled, useLive } from "./live";
-import { type Cursor, events, lookUpDoubts } from "./messages";
+import { areAuthorised, authoriseByDemo, type Keys, loadKeys, onForgotten } from "./keys";
+import { describe, polled, sleep, useLive } from "./live";
+import { type Cursor, events, giveUpDoubts, lookUpDoubts } from "./messages";
 import type { Site } from "./site";
+import { recall, remember } from "./storage";
 
 const LAST_ACCOUNT = "account";
+const RETRY_MS = 2000;
 
 export interface Access {
   account: number | undefined;
@@ -28,7 +30,7 @@ export const readNumber = (text: string | null): number | undefined =>
 
 function firstAccount({ demoAccounts }: Site): number | undefined {
   const asked = readNumber(new URLSearchParams(location.search).get("account"));
-  return asked ?? readNumber(localStorage.getItem(LAST_ACCOUNT)) ?? demoAccounts[0]?.account;
+  return asked ?? readNumber(recall("localStorage", LAST_ACCOUNT)) ?? demoAccounts[0]?.account;
 }
 
 /** A demo's owner authorises any browser that has no keys that work. */
@@ -45,17 +47,26 @@ export function useAccess(site: Site, client: Client | undefined): Access {
   const { account } = choice;
 
   useEffect(() => {
-    if (choice.account === undefined) return localStorage.removeItem(LAST_ACCOUNT);
-    let isWanted = true;
-    findKeys(site, choice.account).then(
-      (keys) => {
-        if (keys) localStorage.setItem(LAST_ACCOUNT, String(choice.account));
-        if (isWanted) setFound({ choice, keys });
-      },
-      (error: unknown) =>
-        isWanted && setFound({ choice, trouble: `Cannot open the account: ${describe(error)}` }),
-    );
-    return () => void (isWanted = false);
+    const { account } = choice;
+    if (account === undefined) return remember("localStorage", LAST_ACCOUNT);
+    const left = new AbortController();
+    const show = (it: { keys?: Keys; trouble?: string }) =>
+      left.signal.aborted || setFound({ choice, ...it });
+    const open = async () => {
+      // The venue may be out of reach just now.
+      for (; !left.signal.aborted; await sleep(RETRY_MS, left.signal)) {
+        try {
+          const keys = await findKeys(site, account);
+          if (keys) remember("localStorage", LAST_ACCOUNT, String(account));
+          return show({ keys });
+        } catch (error) {
+          show({ trouble: `Cannot open the account: ${describe(error)}` });
+        }
+      }
+    };
+    void open();
+    onForgotten(account, left.signal, () => setChoice({ account: undefined }));
+    return () => left.abort();
   }, [site, choice]);
 
   const { keys, trouble } = found?.choice === choice ? found : {};
@@ -65,9 +76,13 @@ export function useAccess(site: Site, client: Client | undefined): Access {
   );
   const { value } = useLive(keys?.[0].publicKey ?? "", source);
   const desk = value === "refused" ? undefined : value;
+  const refused = value === "refused" ? account : undefined;
   useLive(
     "",
-    useMemo(() => desk && polled(1000, () => lookUpDoubts(desk)), [desk]),
+    useMemo(() => {
+      if (refused !== undefined) return polled(1000, () => Promise.resolve(giveUpDoubts(refused)));
+      return desk && polled(1000, () => lookUpDoubts(desk));
+    }, [desk, refused]),
   );
 
   const cursor = useMemo<Cursor | undefined>(() => keys && {}, [keys]);

@@ -4,7 +4,7 @@
  */
 
 import { del, get, keys as places, set } from "idb-keyval";
-import { type Client, mintAgent, Refused, type Sender, SigningKey } from "tidewater-perps";
+import { type Client, mintAgent, Refused, type Sender, SigningKey, Unreachable } from "tidewater-perps";
 
 import { type Desk, isRefusal } from "./account";
 import type { Action } from "./api";
@@ -29,7 +29,17 @@ export async function loadKeys(account: number): Promise<Keys | undefined> {
 export const knownAccounts = async (): Promise<number[]> =>
   (await places<string>()).map((place) => Number(place.replace(/\D/g, "")));
 
-export const forgetKeys = (account: number): Promise<void> => del(placeOf(account));
+/** Every other tab has the keys in its memory, and must drop them too. */
+const forgotten = new BroadcastChannel("forgotten keys");
+
+export async function forgetKeys(account: number): Promise<void> {
+  await del(placeOf(account));
+  forgotten.postMessage(account);
+}
+
+export function onForgotten(account: number, signal: AbortSignal, drop: () => void): void {
+  forgotten.addEventListener("message", ({ data }) => data === account && drop(), { signal });
+}
 
 export async function logIn(client: Client, account: number, keys: Keys): Promise<Desk> {
   return { account, trader: await client.login(keys[0]), supervisor: await client.login(keys[1]) };
@@ -54,14 +64,29 @@ export function areAuthorised(site: Site, account: number, keys: Keys): Promise<
   });
 }
 
-/** Keeps the keys once the venue takes them. */
+/** New keys must not replace such ones: only the key that placed an order can amend it. */
+export async function hasGoodKeys(site: Site, account: number): Promise<boolean> {
+  const keys = await loadKeys(account);
+  return keys !== undefined && areAuthorised(site, account, keys);
+}
+
+function ifUnreachable(error: unknown): false {
+  if (error instanceof Unreachable) return false;
+  throw error;
+}
+
+/** Keeps the keys once the venue takes them. It waits through any outage. */
 export async function awaitAuthority(
   site: Site,
   account: number,
   keys: Keys,
   signal: AbortSignal,
 ): Promise<void> {
-  for (let waitMs = 100; !(await areAuthorised(site, account, keys)); waitMs = Math.min(2 * waitMs, 2000)) {
+  for (
+    let waitMs = 100;
+    !(await areAuthorised(site, account, keys).catch(ifUnreachable));
+    waitMs = Math.min(2 * waitMs, 2000)
+  ) {
     await sleep(waitMs, signal);
     signal.throwIfAborted();
   }
@@ -92,22 +117,28 @@ async function mint(owner: Sender, key: SigningKey): Promise<number> {
   return effect.sender;
 }
 
-/** The owner's secret signs one login, and is neither kept nor sent. Without a `chosen` account, this is for its first. */
+/**
+ * The owner's secret signs one login, and is neither kept nor sent. Without a `chosen` account, this is for the `likely` one if
+ * the key owns that, or else for its only one.
+ */
 export async function asOwner<T>(
   site: Site,
   keyFile: File,
-  chosen: number | undefined,
+  { chosen, likely }: { chosen: number | undefined; likely?: number },
   work: (owner: Sender, account: number) => Promise<T>,
 ): Promise<T> {
-  if (keyFile.size > LARGEST_KEY_FILE) throw new Error("That is not a key file.");
-  const ownersKey = await SigningKey.fromSeed(await keyFile.text());
+  const text = keyFile.size > LARGEST_KEY_FILE ? "" : (await keyFile.text()).trim();
+  if (!/^[0-9a-f]{64}$/i.test(text)) throw new Error("That is not a key file, which holds 64 hex digits.");
+  const ownersKey = await SigningKey.fromSeed(text);
   return briefly(site, async (client) => {
     const owner = await client.login(ownersKey);
     const owned = (await owner.accounts()).map((it) => it.id);
-    const account = chosen ?? owned[0];
-    if (account === undefined) throw new Error("That key owns no account.");
+    if (owned.length === 0) throw new Error("That key owns no account.");
+    const account = chosen ?? (owned.length === 1 ? owned[0] : owned.find((it) => it === likely));
+    if (account === undefined)
+      throw new Error(`Enter the account's number. That key owns: ${owned.join(", ")}.`);
     if (!owned.includes(account)) {
-      throw new Error(`That key does not own account ${account}. It owns: ${owned.join(", ") || "none"}.`);
+      throw new Error(`That key does not own account ${account}. It owns: ${owned.join(", ")}.`);
     }
     return work(owner, account);
   });
@@ -122,19 +153,23 @@ async function grantAll(owner: Sender, account: number, agent: number): Promise<
   });
 }
 
-export async function authoriseByOwner(
+/** `signal` stops it until the first grant. After that it ends its work, so that no grant is left with no keys. */
+export function authoriseByOwner(
   site: Site,
   keyFile: File,
-  chosen: number | undefined,
+  which: Parameters<typeof asOwner>[2],
+  signal: AbortSignal,
 ): Promise<number> {
-  const keys = await newKeys();
-  const account = await asOwner(site, keyFile, chosen, async (owner, account) => {
+  return asOwner(site, keyFile, which, async (owner, account) => {
+    if (await hasGoodKeys(site, account)) return account;
+    const keys = await newKeys();
+    signal.throwIfAborted();
     const [trader, supervisor] = [await mint(owner, keys[0]), await mint(owner, keys[1])];
+    signal.throwIfAborted();
     const hint = "An account has at most 16 supervisors: revoke those of browsers that you no longer use.";
     await execute(owner, { type: "grant_supervisor", account, agent: supervisor }, hint);
     await grantAll(owner, account, trader);
+    await awaitAuthority(site, account, keys, AbortSignal.timeout(20_000));
     return account;
   });
-  await awaitAuthority(site, account, keys, AbortSignal.timeout(20_000));
-  return account;
 }

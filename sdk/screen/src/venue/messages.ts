@@ -1,13 +1,14 @@
 /** All that this tab has sent, and what became of it. One whose fate is unknown is looked up, also after a reload. */
 
 import { useSyncExternalStore } from "react";
-import { type api, QueryFailed } from "tidewater-perps";
+import { type api, QueryFailed, type Sender } from "tidewater-perps";
 
 import { type Event, eventsOf } from "../trading/events";
 import { type Report, reportFate, reportState, UNKNOWN_FATE } from "../trading/reports";
 import type { Desk } from "./account";
 import type { Action } from "./api";
 import { describe, type Source } from "./live";
+import { recall, remember } from "./storage";
 
 const STORED = "messages in doubt";
 const KEPT = 100;
@@ -18,6 +19,7 @@ export interface Message {
   sender: number;
   /** What was asked, in words. */
   title: string;
+  action?: Action;
   key?: string;
   sentMs: number;
   changedMs: number;
@@ -26,7 +28,7 @@ export interface Message {
   isSending: boolean;
 }
 
-const stored = JSON.parse(sessionStorage.getItem(STORED) ?? "[]") as Message[];
+const stored = JSON.parse(recall("sessionStorage", STORED) ?? "[]") as Message[];
 let messages = stored.map((it): Message => ({ ...it, report: UNKNOWN_FATE, isSending: false }));
 const listeners = new Set<() => void>();
 
@@ -34,7 +36,7 @@ export const isOpen = ({ report }: Message): boolean => report.tone === "waiting
 
 function publish(next: Message[]): void {
   messages = next.filter((it, place) => place < KEPT || isOpen(it));
-  sessionStorage.setItem(STORED, JSON.stringify(messages.filter((it) => it.key && isOpen(it))));
+  remember("sessionStorage", STORED, JSON.stringify(messages.filter((it) => it.key && isOpen(it))));
   listeners.forEach((listener) => listener());
 }
 
@@ -56,7 +58,16 @@ export const isSending = (): boolean => messages.some((it) => it.isSending);
 export async function send(desk: Desk, title: string, action: Action, by = desk.trader): Promise<Report> {
   const [id, sentMs] = [crypto.randomUUID(), Date.now()];
   let report = reportState({ type: "sending" });
-  const message = { id, account: desk.account, sender: by.id, title, sentMs, changedMs: sentMs, report };
+  const message = {
+    id,
+    account: desk.account,
+    sender: by.id,
+    title,
+    action,
+    sentMs,
+    changedMs: sentMs,
+    report,
+  };
   publish([{ ...message, isSending: true }, ...messages]);
   try {
     // A throttled cancel is still wanted later. Whether an order is, the trader must decide.
@@ -123,14 +134,26 @@ function ifEpochEnded(error: unknown): api.Fate {
   throw error;
 }
 
+const doubtsOf = (account: number): Message[] =>
+  messages.filter((it) => it.account === account && isOpen(it) && !it.isSending);
+
+async function findOut(asker: Sender, key: string): Promise<api.Fate> {
+  const fate = await asker.fate(key).catch(ifEpochEnded);
+  if (fate.type !== "ran" || fate.outcome.effect.type === "done") return fate;
+  // The outcome stands without its figures.
+  return { ...fate, outcome: { ...fate.outcome, details: await asker.details(key).catch(() => undefined) } };
+}
+
 export async function lookUpDoubts({ account, trader, supervisor }: Desk): Promise<void> {
-  for (const { id, key, sender } of messages.filter(
-    (it) => it.account === account && isOpen(it) && !it.isSending,
-  )) {
+  for (const { id, key, sender, action } of doubtsOf(account)) {
     const asker = [trader, supervisor].find((it) => it.id === sender);
     // Only the key that sent a message can ask for its fate, and only in the same epoch.
-    const fate = asker && key ? await asker.fate(key).catch(ifEpochEnded) : FORGOTTEN;
-    const report = reportFate(fate);
+    const report = reportFate(asker && key ? await findOut(asker, key) : FORGOTTEN, action);
     if (report) change(id, { report });
   }
+}
+
+/** The venue no longer takes the keys that could ask. */
+export function giveUpDoubts(account: number): void {
+  for (const { id } of doubtsOf(account)) change(id, { report: reportFate(FORGOTTEN) });
 }

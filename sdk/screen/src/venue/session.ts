@@ -8,6 +8,8 @@ import { sleep } from "./live";
 import { isSending } from "./messages";
 import { connect, type Site } from "./site";
 
+export const CONNECTING = "Connecting.";
+
 const PULSE_MS = 1000;
 /** Without a new block for this long, nothing is shown as live. */
 const SILENCE_MS = 3000;
@@ -37,13 +39,14 @@ export function useSession(site: Site): Session {
   const [session, setSession] = useState<Session>({
     client: undefined,
     status: undefined,
-    trouble: "Connecting.",
+    trouble: CONNECTING,
   });
 
   useEffect(() => {
     const controller = new AbortController();
     let status: Status | undefined;
     let pulseAt = -Infinity;
+    let loadsUntil = performance.now() + SILENCE_MS;
 
     const takePulse = async (client: Client, signal: AbortSignal) => {
       // The first two come close together, so that the page is soon live.
@@ -59,10 +62,12 @@ export function useSession(site: Site): Session {
       let [liveAt, wellAt] = [performance.now(), -Infinity];
       while (!controller.signal.aborted && (performance.now() < liveAt + RENEWAL_MS || isSending())) {
         if (client.state.value.type === "connected") wellAt = performance.now();
-        const trouble = troubleOf(
+        let trouble = troubleOf(
           client,
           performance.now() < Math.min(pulseAt + SILENCE_MS, wellAt + STALL_MS),
         );
+        if (!trouble) loadsUntil = -Infinity;
+        else if (performance.now() < loadsUntil) trouble = CONNECTING;
         // A hidden tab's timers are slowed, which is no fault of the client's.
         if (!trouble || document.hidden) liveAt = performance.now();
         const next = { client, status, trouble };

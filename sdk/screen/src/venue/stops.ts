@@ -3,6 +3,7 @@
 import Big from "big.js";
 import type { api } from "tidewater-perps";
 
+import { positionIn } from "../trading/estimate";
 import { amount } from "../trading/format";
 import { nameOrder, type Report } from "../trading/reports";
 import type { Desk } from "./account";
@@ -55,9 +56,8 @@ export async function amendStop(desk: Desk, key: string, old: Order, order: Orde
   if (now?.order.size !== old.size) {
     throw new Error("This stop has fired or ended since you opened this form, so nothing was changed.");
   }
-  // It cannot trade more than the position, which must not be left with no stop.
-  if (order.reduce_only)
-    return send(desk, `Amend to: ${nameOrder(order)}`, { type: "replace", old: key, order });
+  const title = `Amend to: ${nameOrder(order)}`;
+  if (await closesAll(desk, order)) return send(desk, title, { type: "replace", old: key, order });
 
   const cancelled = await send(desk, `Cancel to amend: ${nameOrder(old)}`, { type: "cancel", order: key });
   if (cancelled.effect?.type !== "cancelled") return cancelled;
@@ -67,5 +67,19 @@ export async function amendStop(desk: Desk, key: string, old: Order, order: Orde
       `The stop had just fired and filled ${amount(filled)}. Its rest is cancelled, and nothing was placed.`,
     );
   }
-  return send(desk, `Amend to: ${nameOrder(order)}`, { type: "place", order });
+  const placed = await send(desk, title, { type: "place", order });
+  if (placed.tone === "bad" && old.reduce_only) {
+    await send(desk, `Put back: ${nameOrder(old)}`, {
+      type: "place",
+      order: { ...old, deadline_ms: undefined },
+    });
+  }
+  return placed;
+}
+
+/** Such a stop cannot trade too much, whatever its predecessor has filled. */
+async function closesAll({ trader, account }: Desk, order: Order): Promise<boolean> {
+  if (!order.reduce_only || order.trigger?.whole_position) return Boolean(order.reduce_only);
+  const held = positionIn(await trader.margin(account), order.market)?.size ?? 0;
+  return Big(held).abs().lte(order.size);
 }

@@ -1,9 +1,17 @@
 /** Where an account's owner lets this browser trade, and where that is ended. */
 
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
 
 import { type Access, readNumber } from "../venue/access";
-import { authoriseByOwner, awaitAuthority, codeFor, forgetKeys, knownAccounts, newKeys } from "../venue/keys";
+import {
+  authoriseByOwner,
+  awaitAuthority,
+  codeFor,
+  forgetKeys,
+  hasGoodKeys,
+  knownAccounts,
+  newKeys,
+} from "../venue/keys";
 import { describe } from "../venue/live";
 import type { Site } from "../venue/site";
 import { Choice, Command, Dialog, Field } from "./parts";
@@ -18,14 +26,20 @@ export const KEY_FILE_NOTE =
 interface WayProps {
   site: Site;
   account: string;
+  /** The page is for this account, and has no keys that work for it. */
+  wanted: number | undefined;
   onDone: (account: number) => void;
 }
 
-function ByFile({ site, account, onDone }: WayProps) {
+function ByFile({ site, account, wanted, onDone }: WayProps) {
   const [state, setState] = useState<{ isBusy?: boolean; trouble?: string }>({});
+  const attempt = useRef<AbortController>(undefined);
+  useEffect(() => () => attempt.current?.abort(), []);
   const authorise = async (file: File) => {
     if (account.trim() && readNumber(account) === undefined) throw new Error("An account is a whole number.");
-    onDone(await authoriseByOwner(site, file, readNumber(account)));
+    const { signal } = (attempt.current = new AbortController());
+    const done = await authoriseByOwner(site, file, { chosen: readNumber(account), likely: wanted }, signal);
+    if (!signal.aborted) onDone(done);
   };
   return (
     <>
@@ -63,6 +77,8 @@ function ByCommand({ site, account: typed, onDone }: WayProps) {
     const controller = new AbortController();
     const show = (next: typeof state) => controller.signal.aborted || setState(next);
     const wait = async () => {
+      if (await hasGoodKeys(site, account))
+        throw new Error(`This browser can trade account ${account} already.`);
       const keys = await newKeys();
       show({ command: `tidewater authorise --account ${account} ${await codeFor(keys, owner)}` });
       await awaitAuthority(site, account, keys, controller.signal);
@@ -101,7 +117,7 @@ export function AccessDialog({ site, access, onClose }: { site: Site; access: Ac
   const [way, setWay] = useState<(typeof WAYS)[number][0]>("file");
   const { desk } = access;
   const [known, setKnown] = useState<number[]>([]);
-  useEffect(() => void knownAccounts().then(setKnown), []);
+  useEffect(() => void knownAccounts().then(setKnown, () => setKnown([])), []);
   const others = [
     ...site.demoAccounts,
     ...known
@@ -116,6 +132,7 @@ export function AccessDialog({ site, access, onClose }: { site: Site; access: Ac
     await forgetKeys(account);
     choose(undefined);
   };
+  const wanted = desk ? undefined : access.account;
   const Way = way === "file" ? ByFile : ByCommand;
   return (
     <Dialog title="Account" onClose={onClose}>
@@ -154,10 +171,10 @@ export function AccessDialog({ site, access, onClose }: { site: Site; access: Ac
         <Field
           label="Account number"
           value={account}
-          placeholder={way === "file" ? "The owner's first" : ""}
+          placeholder={way === "file" ? "If the owner has several" : ""}
           onChange={setAccount}
         />
-        <Way site={site} account={account} onDone={choose} />
+        <Way site={site} account={account} wanted={wanted} onDone={choose} />
       </div>
     </Dialog>
   );

@@ -40,7 +40,7 @@ function OwnersDialog(
   const submit = () => {
     const action = props.read(Date.now());
     if (!file) throw new BadField("Choose the owner's key file.");
-    return asOwner(site, file, desk.account, (owner) => send(desk, title, action, owner));
+    return asOwner(site, file, { chosen: desk.account }, (owner) => send(desk, title, action, owner));
   };
   return (
     <SendDialog

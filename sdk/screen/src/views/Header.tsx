@@ -6,7 +6,7 @@ import icon from "../icon.svg";
 import type { Access } from "../venue/access";
 import type { Status, Ticker } from "../venue/api";
 import { useLive } from "../venue/live";
-import type { Session } from "../venue/session";
+import { CONNECTING, type Session } from "../venue/session";
 import { type Site, story } from "../venue/site";
 
 interface Props {
@@ -23,6 +23,7 @@ export function Header({
   children,
 }: Props & { onOpenAccess: () => void; children: ReactNode }) {
   const demo = site.demoAccounts.find((it) => it.account === access.account);
+  const isLoading = session.trouble === CONNECTING;
   return (
     <header>
       <h1>
@@ -33,9 +34,9 @@ export function Header({
       <span
         role="status"
         aria-label="Connection"
-        className={`connection ${session.trouble ? "bad" : "good"}`}
+        className={`connection ${isLoading ? "dim" : session.trouble ? "bad" : "good"}`}
       >
-        {session.trouble ? "Not live" : "Live"}
+        {isLoading ? "Connecting" : session.trouble ? "Not live" : "Live"}
       </span>
       <button
         type="button"
@@ -66,7 +67,10 @@ export function Notices(props: Props & { ticker: Ticker | undefined; other: stri
   const { trouble, status } = props.session;
   const told = useLive("", props.site.demoAccounts.length > 0 ? story : undefined);
   const lost =
-    trouble && (status ? `${trouble} All that you see is out of date. Your orders can still fill.` : trouble);
+    trouble &&
+    (status && trouble !== CONNECTING
+      ? `${trouble} All that you see is out of date. Your orders can still fill.`
+      : trouble);
   const notices = [lost ?? restrictionOf(status, props.ticker), props.access.trouble, props.other].filter(
     Boolean,
   );

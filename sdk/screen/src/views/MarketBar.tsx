@@ -8,7 +8,7 @@ import { amount, money, percent, signed, tone, UNKNOWN } from "../trading/format
 import type { Candle, Market, Ticker } from "../venue/api";
 import { type Live, useLive } from "../venue/live";
 import { days, tickers } from "../venue/market";
-import { Dialog, Figure, Fresh, Table } from "./parts";
+import { Dialog, Figure, Fresh, HaltedBadge, Table } from "./parts";
 
 const HOUR_MS = 3_600_000;
 const SHOWN_MARKETS = 200;
@@ -33,6 +33,13 @@ function untilFunding(nowMs: number): string {
   return new Date(HOUR_MS - 1 - (nowMs % HOUR_MS)).toISOString().slice(14, 19);
 }
 
+/** Enter opens the first, so a symbol that equals the text comes before one that begins with it, and that before the rest. */
+function rank(symbol: string, search: string): number {
+  const [name, text] = [symbol.toLowerCase(), search.trim().toLowerCase()];
+  if (!name.includes(text)) return Infinity;
+  return name === text ? 0 : name.startsWith(text) ? 1 : 2;
+}
+
 function MarketList({ client, markets, onChoose, onClose }: Props & { onClose: () => void }) {
   const [search, setSearch] = useState("");
   const prices = useLive(
@@ -44,8 +51,9 @@ function MarketList({ client, markets, onChoose, onClose }: Props & { onClose: (
     useMemo(() => client && days(client), [client]),
   );
   const found = [...(markets?.values() ?? [])]
-    .filter((it) => !it.delisted && it.spec.symbol.toLowerCase().includes(search.trim().toLowerCase()))
-    .map((it) => it.spec);
+    .filter((it) => !it.delisted && rank(it.spec.symbol, search) < Infinity)
+    .map((it) => it.spec)
+    .sort((one, other) => rank(one.symbol, search) - rank(other.symbol, search));
   const choose = (symbol: string | undefined) => {
     if (symbol === undefined) return;
     onChoose(symbol);
@@ -79,6 +87,7 @@ function MarketList({ client, markets, onChoose, onClose }: Props & { onClose: (
               cell: (it) => (
                 <button type="button" className="link" onClick={() => choose(it.symbol)}>
                   <bdi>{it.symbol}</bdi> <span className="badge">{it.max_leverage}×</span>
+                  <HaltedBadge market={it.symbol} />
                 </button>
               ),
             },
@@ -102,6 +111,7 @@ export function MarketBar(props: Props & { market: Market | undefined; ticker: L
     useMemo(() => (client && symbol ? days(client, symbol) : undefined), [client, symbol]),
   );
   const day = past.value?.get(symbol);
+  const listed = ticker.value?.delisted ? undefined : ticker.value;
 
   useEffect(() => {
     const open = (event: KeyboardEvent) => {
@@ -140,8 +150,8 @@ export function MarketBar(props: Props & { market: Market | undefined; ticker: L
             label="Funding / countdown"
             hint="The next hourly rate, so far. Longs pay shorts if it is positive."
           >
-            <span className="doubt">{funding(ticker.value)}</span>{" "}
-            {client && ticker.value && untilFunding(client.nowMs())}
+            <span className="doubt">{funding(listed)}</span>{" "}
+            {client && listed && untilFunding(client.nowMs())}
           </Figure>
         </dl>
       </Fresh>

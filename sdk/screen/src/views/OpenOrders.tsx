@@ -125,6 +125,7 @@ export function OpenOrders({ desk, markets, orders, onChoose }: AccountProps) {
           spec={spec}
           name={amended.name.key}
           old={amended.order}
+          isGone={!orders.value?.more && rows?.every((it) => it.name.key !== amended.name.key)}
           onClose={() => setAmended(undefined)}
         />
       )}

@@ -7,7 +7,7 @@ import { send } from "../venue/messages";
 import { protecting } from "../venue/stops";
 import type { AccountProps } from "./AccountTabs";
 import { closingOrder, MarginDialog } from "./dialogs";
-import { Fresh, SendButton, Table } from "./parts";
+import { Fresh, HaltedBadge, SendButton, Table } from "./parts";
 import { ProtectDialog, triggersOf } from "./ProtectDialog";
 
 const marginOf = (it: PositionMargin): Big => Big(it.isolated_margin ?? it.initial_margin);
@@ -68,6 +68,7 @@ export function Positions({ desk, markets, margin, orders, onChoose }: AccountPr
                   <span className="badge">
                     {it.leverage}× {it.isolated_margin ? "isolated" : "cross"}
                   </span>
+                  <HaltedBadge market={it.market} />
                 </button>
               ),
             },

@@ -16,7 +16,7 @@ import { Header, Notices } from "./Header";
 import { MarketBar } from "./MarketBar";
 import { Toasts } from "./Messages";
 import { OrderBook, Trades } from "./OrderBook";
-import { Choice, ignoreHeldKey, IsLive } from "./parts";
+import { Choice, HaltedMarkets, ignoreHeldKey, IsLive } from "./parts";
 import { Summary } from "./Summary";
 import { type PickedPrice, Ticket } from "./Ticket";
 
@@ -84,81 +84,83 @@ export function Screen({ site }: { site: Site }) {
     : "This venue lists no market yet.";
   return (
     <IsLive value={session.trouble === undefined}>
-      <div className="screen" onKeyDown={ignoreHeldKey}>
-        <Header site={site} session={session} access={access} onOpenAccess={openAccess}>
-          <Notices
-            site={site}
-            session={session}
-            access={access}
-            ticker={ticker.value}
-            other={markets.value && !market && missing}
-          />
-        </Header>
-        <main data-pane={pane}>
-          <Contained name="The market bar" className="bar">
-            <MarketBar
-              client={client}
-              markets={markets.value}
-              market={market}
-              ticker={ticker}
-              onChoose={setWanted}
+      <HaltedMarkets value={session.status?.halted ?? []}>
+        <div className="screen" onKeyDown={ignoreHeldKey}>
+          <Header site={site} session={session} access={access} onOpenAccess={openAccess}>
+            <Notices
+              site={site}
+              session={session}
+              access={access}
+              ticker={ticker.value}
+              other={markets.value && !market && missing}
             />
-          </Contained>
-          <Choice label="View" className="tabs panes" options={PANES} value={pane} onChange={setPane} />
-          <Contained name="The chart" className="chart">
-            <Chart
-              client={reader}
-              market={market}
-              isDemo={site.demoAccounts.length > 0}
-              mark={current(ticker)?.mark}
-              margin={current(margin)}
-              orders={current(orders)}
-            />
-          </Contained>
-          <Contained name="The order book" className="book">
-            <OrderBook
-              market={market}
-              book={book}
-              mark={current(ticker)?.mark}
-              orders={current(orders)?.orders}
-              onPick={(price) => setPicked({ price })}
-            />
-          </Contained>
-          <Contained name="The list of trades" className="trades">
-            <Trades client={reader} market={market} />
-          </Contained>
-          <aside>
-            <Contained name="The order form" className="ticket">
-              <Ticket
-                isOpening={access.isOpening}
-                key={`${symbol} ${String(access.account)}`}
-                {...{ desk, market, ticker, book, margin, orders, picked }}
-                fees={fees.value?.fees ?? null}
-                onOpenAccess={openAccess}
+          </Header>
+          <main data-pane={pane}>
+            <Contained name="The market bar" className="bar">
+              <MarketBar
+                client={client}
+                markets={markets.value}
+                market={market}
+                ticker={ticker}
+                onChoose={setWanted}
               />
             </Contained>
-            {desk && (
-              <Contained name="The summary" className="summary">
-                <Summary margin={margin} />
+            <Choice label="View" className="tabs panes" options={PANES} value={pane} onChange={setPane} />
+            <Contained name="The chart" className="chart">
+              <Chart
+                client={reader}
+                market={market}
+                isDemo={site.demoAccounts.length > 0}
+                mark={current(ticker)?.mark}
+                margin={current(margin)}
+                orders={current(orders)}
+              />
+            </Contained>
+            <Contained name="The order book" className="book">
+              <OrderBook
+                market={market}
+                book={book}
+                mark={current(ticker)?.mark}
+                orders={current(orders)?.orders}
+                onPick={(price) => setPicked({ price })}
+              />
+            </Contained>
+            <Contained name="The list of trades" className="trades">
+              <Trades client={reader} market={market} />
+            </Contained>
+            <aside>
+              <Contained name="The order form" className="ticket">
+                <Ticket
+                  isOpening={access.isOpening}
+                  key={`${symbol} ${String(access.account)}`}
+                  {...{ desk, market, ticker, book, margin, orders, picked }}
+                  fees={fees.value?.fees ?? null}
+                  onOpenAccess={openAccess}
+                />
               </Contained>
-            )}
-          </aside>
-          <AccountTabs
-            isOpening={access.isOpening}
-            {...{ site, desk, margin, orders }}
-            markets={markets.value}
-            onChoose={setWanted}
-          />
-        </main>
-        <footer>
-          <a href="https://www.tradingview.com/" target="_blank" rel="noreferrer">
-            Charts by TradingView Lightweight Charts™
-          </a>
-          <a href="/screen/licences.txt">Licences</a>
-        </footer>
-        <Toasts account={access.account} />
-        {isAccessOpen && <AccessDialog site={site} access={access} onClose={() => setAccessOpen(false)} />}
-      </div>
+              {desk && (
+                <Contained name="The summary" className="summary">
+                  <Summary margin={margin} />
+                </Contained>
+              )}
+            </aside>
+            <AccountTabs
+              isOpening={access.isOpening}
+              {...{ site, desk, margin, orders }}
+              markets={markets.value}
+              onChoose={setWanted}
+            />
+          </main>
+          <footer>
+            <a href="https://www.tradingview.com/" target="_blank" rel="noreferrer">
+              Charts by TradingView Lightweight Charts™
+            </a>
+            <a href="/screen/licences.txt">Licences</a>
+          </footer>
+          <Toasts account={access.account} />
+          {isAccessOpen && <AccessDialog site={site} access={access} onClose={() => setAccessOpen(false)} />}
+        </div>
+      </HaltedMarkets>
     </IsLive>
   );
 }

@@ -31,6 +31,7 @@ const BLANK: Draft = {
   slippage: "0.5",
   reduceOnly: false,
 };
+const NOT_LIVE = "The page is not live, so it places no order. You can still cancel and close.";
 const KINDS = [
   ["market", "Market"],
   ["limit", "Limit"],
@@ -69,8 +70,16 @@ function warningOf(order: Order, expected: Estimate, largest: Big): string | und
   if (order.reduce_only && largest.eq(0)) return "There is no position for this order to reduce.";
   if (!order.reduce_only && largest.lt(order.size))
     return `Your margin covers a size of about ${amount(largest)}.`;
+  if (expected.meetsOwn)
+    return "It would reach an order of this account's, which the venue would then cancel.";
   if (expected.dropped.eq(0)) return undefined;
   return `The book now has ${expected.taken.gt(0) ? `only ${amount(expected.taken)}` : "too little"} within the limit.`;
+}
+
+/** The size at `to` percent. A step up from `from` that is less than a lot is rounded up, or the arrow keys would not move it. */
+function slide(largest: Big, lot: string, from: number, to: number): string {
+  const isSmallStepUp = to === from + 1 && largest.div(100).lt(lot);
+  return toStep(largest.times(to).div(100), lot, isSmallStepUp ? Big.roundUp : Big.roundDown).toFixed();
 }
 
 export function Ticket({
@@ -89,6 +98,8 @@ export function Ticket({
   const [mistake, setMistake] = useState<string>();
   const [isChoosingLeverage, setChoosingLeverage] = useState(false);
   const isCurrent = useIsCurrent(ticker, book, margin);
+  // On the Stop tab, a click on the book fills the price that last had the cursor.
+  const stopsField = useRef<"trigger" | "price">("trigger");
   const sent = useRef<Draft>(undefined);
   const edit = (changes: Partial<Draft>) => {
     setDraft((old) => ({ ...old, ...changes }));
@@ -99,7 +110,11 @@ export function Ticket({
   const seen = useRef(picked);
   useEffect(() => {
     if (picked && picked !== seen.current) {
-      setDraft((old) => ({ ...old, price: picked.price, kind: old.kind === "market" ? "limit" : old.kind }));
+      setDraft((old) =>
+        old.kind === "stop"
+          ? { ...old, [stopsField.current]: picked.price }
+          : { ...old, price: picked.price, kind: "limit" },
+      );
     }
   }, [picked]);
 
@@ -128,16 +143,18 @@ export function Ticket({
   const warning =
     expected && largest && !(order instanceof BadField) ? warningOf(order, expected, largest) : undefined;
   const share = largest?.gt(0)
-    ? Math.min(100, Math.round((100 * Number(draft.size)) / largest.toNumber()) || 0)
+    ? Math.max(0, Math.min(100, Math.round((100 * Number(draft.size)) / largest.toNumber()) || 0))
     : 0;
   const isAtMarket = draft.kind === "market" || (draft.kind === "stop" && draft.price.trim() === "");
   const firesOnRise = (draft.side === "buy") === (draft.triggerKind === "stop");
 
+  const isDelisted = ticker.value?.delisted ?? market.delisted;
+
   const submit = () => {
+    if (isDelisted) return;
     if (!desk) return isOpening ? undefined : onOpenAccess();
     if (order instanceof BadField) return setMistake(order.message);
-    if (!isCurrent)
-      return setMistake("The page is not live, so it places no order. You can still cancel and close.");
+    if (!isCurrent) return setMistake(NOT_LIVE);
     if (sent.current === draft) return;
     // The size is cleared, so that a second press places nothing.
     sent.current = draft;
@@ -174,7 +191,10 @@ export function Ticket({
           className="tabs"
           options={KINDS}
           value={draft.kind}
-          onChange={(kind) => edit({ kind, price: "" })}
+          onChange={(kind) => {
+            stopsField.current = "trigger";
+            edit({ kind, price: "" });
+          }}
         />
         <Choice
           label="Side"
@@ -200,7 +220,12 @@ export function Ticket({
               value={draft.triggerKind}
               onChange={(triggerKind) => edit({ triggerKind })}
             />
-            <Field label="Trigger price" value={draft.trigger} onChange={(trigger) => edit({ trigger })} />
+            <Field
+              label="Trigger price"
+              value={draft.trigger}
+              onFocus={() => (stopsField.current = "trigger")}
+              onChange={(trigger) => edit({ trigger })}
+            />
             <p className="dim">It fires when the mark {firesOnRise ? "rises" : "falls"} to this price.</p>
           </>
         )}
@@ -209,6 +234,7 @@ export function Ticket({
             label="Price"
             value={draft.price}
             placeholder={draft.kind === "stop" ? "Market" : undefined}
+            onFocus={() => (stopsField.current = "price")}
             onChange={(price) => edit({ price })}
             unit={
               draft.kind === "limit" && (
@@ -236,8 +262,7 @@ export function Ticket({
             value={share}
             disabled={!largest?.gt(0)}
             onChange={({ target }) =>
-              largest &&
-              edit({ size: toStep(largest.times(target.value).div(100), spec.lot, Big.roundDown).toFixed() })
+              largest && edit({ size: slide(largest, spec.lot, share, Number(target.value)) })
             }
           />
           <span>{share}%</span>
@@ -255,6 +280,12 @@ export function Ticket({
             <input
               type="checkbox"
               checked={draft.reduceOnly}
+              onKeyDown={(event) => {
+                // It would send the order, with the box as it was.
+                if (event.key !== "Enter") return;
+                event.preventDefault();
+                if (!event.repeat) edit({ reduceOnly: !draft.reduceOnly });
+              }}
               onChange={(it) => edit({ reduceOnly: it.target.checked })}
             />{" "}
             Reduce only
@@ -274,10 +305,18 @@ export function Ticket({
           )}
         </div>
         <p role="status" className={mistake ? "bad" : "doubt"}>
-          {mistake ?? warning}
+          {mistake === NOT_LIVE && isCurrent
+            ? "Nothing was sent. The page is live again."
+            : (mistake ?? warning)}
         </p>
-        <button className={`primary ${desk ? draft.side : ""}`} aria-disabled={desk && !isCurrent}>
-          {desk ? (
+        <button
+          className={`primary ${desk && !isDelisted ? draft.side : ""}`}
+          aria-disabled={isDelisted || (desk && !isCurrent)}
+          onClick={(event) => event.detail > 1 && sent.current && draft.size === "" && event.preventDefault()}
+        >
+          {isDelisted ? (
+            "Delisted"
+          ) : desk ? (
             <>
               {words(draft.side)} <bdi>{spec.symbol}</bdi>
             </>

@@ -105,7 +105,14 @@ export function MarginDialog({ desk, spec, position, onClose }: Props & { positi
 }
 
 /** `old` is an open order as it was placed, or a stop that waits. */
-export function AmendDialog({ desk, spec, name, old, onClose }: Props & { name: string; old: Order }) {
+export function AmendDialog({
+  desk,
+  spec,
+  name,
+  old,
+  isGone,
+  onClose,
+}: Props & { name: string; old: Order; isGone: boolean | undefined }) {
   const [price, setPrice] = useState(old.price ?? "");
   const [size, setSize] = useState(old.size);
   const [trigger, setTrigger] = useState(old.trigger?.price ?? "");
@@ -122,8 +129,9 @@ export function AmendDialog({ desk, spec, name, old, onClose }: Props & { name: 
     return send(desk, `Amend to: ${nameOrder(order)}`, { type: "amend", old: name, order });
   };
   return (
-    <SendDialog title="Amend" verb="Amend" onSend={submit} onClose={onClose}>
+    <SendDialog title="Amend" verb={isGone ? undefined : "Amend"} onSend={submit} onClose={onClose}>
       <p>{nameOrder(old)}</p>
+      {isGone && <p className="doubt">This order is no longer open.</p>}
       {old.trigger && <Field label="Trigger price" value={trigger} onChange={setTrigger} />}
       {old.price && <Field label="Price" value={price} onChange={setPrice} />}
       {hasSize && <Field label="Size" value={size} onChange={setSize} />}

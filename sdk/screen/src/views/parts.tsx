@@ -17,6 +17,13 @@ import { describe, type Live } from "../venue/live";
 /** Whether the page as a whole is in touch with the venue. */
 export const IsLive = createContext(false);
 
+/** The symbols of the markets that are halted. */
+export const HaltedMarkets = createContext<string[]>([]);
+
+export function HaltedBadge({ market }: { market: string }) {
+  return use(HaltedMarkets).includes(market) && <span className="badge bad">Halted</span>;
+}
+
 export function useIsCurrent(...values: Live<unknown>[]): boolean {
   return use(IsLive) && values.every((it) => it.value !== undefined && it.trouble === undefined);
 }
@@ -64,6 +71,9 @@ export function Choice<T extends string>(props: {
   );
 }
 
+/** A phone's keypad for numbers has only its language's separator. */
+const KEYPAD_LACKS_A_POINT = !(0.5).toLocaleString().includes(".");
+
 export function Field(props: {
   label: string;
   value: string;
@@ -71,6 +81,7 @@ export function Field(props: {
   unit?: ReactNode;
   placeholder?: string;
   isText?: boolean;
+  onFocus?: () => void;
 }) {
   const id = useId();
   return (
@@ -78,8 +89,9 @@ export function Field(props: {
       <label htmlFor={id}>{props.label}</label>
       <input
         id={id}
-        inputMode={props.isText ? "text" : "decimal"}
+        inputMode={props.isText || KEYPAD_LACKS_A_POINT ? "text" : "decimal"}
         autoComplete="off"
+        onFocus={props.onFocus}
         value={props.value}
         placeholder={props.placeholder}
         onChange={(event) => props.onChange(event.target.value)}

@@ -1,7 +1,4 @@
-/**
- * The open bugs in the screen's figures and words, which docs/known-issues.md describes. Each test is expected to fail, and
- * says how. They need no browser and no venue.
- */
+/** Figures and words that need no browser and no venue. */
 
 import { expect, test } from "@playwright/test";
 import Big from "big.js";
@@ -14,10 +11,6 @@ import { reportFate, reportOutcome } from "../src/trading/reports";
 
 const [ACCOUNT, SENDER, MARKET] = [1, 5, "A-PERP"];
 const KEY = "09090909-0909-7909-8909-090909090909";
-
-function fails(name: string, failure: RegExp, body: () => void): void {
-  test(name, () => expect(body).toThrow(failure));
-}
 
 const buy = (size: string, price: string): api.Order => ({
   account: ACCOUNT,
@@ -50,31 +43,31 @@ function situation(asks: Record<string, string>, position: Partial<api.PositionM
 }
 
 // It needs a margin of 250. It also loses 2.50 against the mark on the 5 that it takes, and 135 on the 45 that rest.
-fails("known_issue_the_estimate_has_the_loss_of_an_order_that_rests_beyond_the_mark", /it says 252.5/, () => {
+test("the estimate has the loss of an order that rests beyond the mark", () => {
   const { cost } = estimate(situation({ "100.5": "5" }, { isolated_margin: "0" }), buy("50", "103"));
   expect(cost.toNumber(), `it says ${cost.toFixed()}`).toBe(387.5);
 });
 
-fails("known_issue_the_estimate_takes_none_of_the_traders_own_orders", /it expects 100.01/, () => {
+test("the estimate takes none of the traders own orders", () => {
   const own = { market: MARKET, side: "sell", price: "100.01", remaining: "1" } as api.OpenOrder;
   const before = { ...situation({ "100.01": "1", "100.4": "5" }), open: openSizes([own], MARKET) };
   const price = estimate(before, buy("1", "101")).averagePrice?.toFixed();
   expect(price, `it expects ${price}`).toBe("100.4");
 });
 
-fails("known_issue_the_estimate_has_the_margin_of_a_position_that_is_turned_round", /it says 0/, () => {
+test("the estimate has the margin of a position that is turned round", () => {
   const { margin } = estimate(situation({ "100": "40" }, { size: "-20", cost: "-2000" }), buy("40", "100"));
   expect(margin.eq(Big(20).times(100).div(20)), `it says ${margin.toFixed()}`).toBe(true);
 });
 
-fails("known_issue_a_close_that_fills_in_part_is_not_shown_as_good", /Filled 2. The other 3/, () => {
+test("a close that fills in part is not shown as good", () => {
   const order = { ...buy("5", "101"), reduce_only: true };
   const effect = { type: "placed", market: MARKET, filled: "2", resting: "0" } as const;
   const { tone, text } = reportOutcome({ height: 1, effect }, { type: "place", order });
   expect(tone, text).not.toBe("good");
 });
 
-fails("known_issue_a_stop_that_is_found_after_doubt_is_not_called_done", /it says Done/, () => {
+test("a stop that is found after doubt is not called done", () => {
   const text = reportFate({
     type: "ran",
     outcome: { height: 1, effect: { type: "done" } },
@@ -82,7 +75,7 @@ fails("known_issue_a_stop_that_is_found_after_doubt_is_not_called_done", /it say
   expect(text, `it says ${text}`).not.toBe("Done.");
 });
 
-fails("known_issue_several_removals_are_counted", /it says Cause: frozen. Cause: frozen./, () => {
+test("several removals are counted", () => {
   const removal = {
     type: "removed",
     order: { sender: SENDER, key: KEY },
@@ -93,7 +86,7 @@ fails("known_issue_several_removals_are_counted", /it says Cause: frozen. Cause:
   expect(text, `it says ${text}`).toContain("2");
 });
 
-fails("known_issue_a_negative_size_is_not_refused_for_its_commas", /it says .*no commas/, () => {
+test("a negative size is not refused for its commas", () => {
   const refusal = tryReading(() => readAmount("size", "-1", "1"));
   const text = refusal instanceof BadField ? refusal.message : refusal;
   expect(text, `it says ${text}`).toMatch(/above 0|negative|sign/);
