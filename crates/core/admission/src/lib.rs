@@ -224,6 +224,8 @@ impl Admission {
             };
             let weight = rows.holder.weight.units;
             let rate_per_s = (self.level_per_s(now_us, offer.class) * f64::from(weight)).max(1.0) as u32;
+            // This worker passes more than the share, and the engine would refuse what came sooner.
+            let wait_s = wait_s.max(1.0 / f64::from(rate_per_s));
             return Err(Throttle {
                 rate_per_s,
                 retry_after_ms: ((1e3 * wait_s) as u32).min(999) + 1,

@@ -1,4 +1,4 @@
-//! Open bugs of admission, which `docs/known-issues.md` describes. Each test is expected to fail.
+//! The wait that a throttle asks for.
 
 use tidewater_admission::Offer;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId};
@@ -22,11 +22,16 @@ fn asked_wait_ms(cluster: &mut Cluster, holder: u32) -> Option<u32> {
 }
 
 #[test]
-#[should_panic(expected = "retries that had waited as they were told were refused again")]
-fn known_issue_a_holder_that_waits_as_it_is_told_is_admitted() {
+fn a_holder_that_waits_as_it_is_told_is_admitted() {
+    for capacity in [50, 20, 200] {
+        check_waits_at(capacity);
+    }
+}
+
+fn check_waits_at(capacity: u32) {
     const ROUND_TRIP_MS: u64 = 2;
     const RETRIES: usize = 100;
-    let mut cluster = Cluster::new(CONTINENTAL, 50, &[Load::new(2..7, 500.0, CANCELS)]);
+    let mut cluster = Cluster::new(CONTINENTAL, capacity, &[Load::new(2..7, 500.0, CANCELS)]);
     cluster.run_until(3_000);
     let (mut has_waited, mut retries) = (false, Vec::new());
     while retries.len() < RETRIES {
@@ -37,5 +42,8 @@ fn known_issue_a_holder_that_waits_as_it_is_told_is_admitted() {
         cluster.run_until(cluster.now_ms + ROUND_TRIP_MS + u64::from(wait_ms.unwrap_or(0)));
     }
     let again = retries.iter().flatten().count();
-    assert!(again <= 5, "{again} of {RETRIES} retries that had waited as they were told were refused again");
+    assert!(
+        again <= 5,
+        "at {capacity}: {again} of {RETRIES} retries that had waited as they were told were refused again"
+    );
 }
