@@ -16,6 +16,7 @@
 mod answered;
 mod checks;
 mod early;
+mod floods;
 mod hedging;
 mod late_throttles;
 mod marks;
@@ -35,6 +36,7 @@ use tidewater_types::peer::Notice;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
+use self::refusals::Novelty;
 use crate::dispatch::Dispatch;
 use crate::full_disks::{DISKS_FULL, FullDisks};
 use crate::hedges::Hedges;
@@ -67,6 +69,7 @@ pub struct Copies {
     early: early::Early,
     late_throttles: late_throttles::LateThrottles,
     pub unknown_keys: unknown_keys::UnknownKeys,
+    floods: floods::Floods,
     pub shedder: Shedder,
     pub tally: Tally,
 }
@@ -109,6 +112,7 @@ impl Copies {
             early: Default::default(),
             late_throttles: Default::default(),
             unknown_keys: Default::default(),
+            floods: Default::default(),
             shedder: Shedder::default(),
             tally: Tally::default(),
         }
@@ -142,7 +146,7 @@ impl Copies {
             match self.accept(connection, &mut entry, overdue, is_cut, link.is_some(), cx) {
                 Ok(accepted) => accepted,
                 Err(refusal) => {
-                    self.tally.weigh(&entry.action, &Verdict::Refused(refusal.clone()));
+                    self.tally.weigh(&entry.action, &Verdict::Refused(refusal.clone()), false);
                     return self.refuse(connection, id, refusal, cx);
                 }
             };
@@ -225,7 +229,7 @@ impl Copies {
         shape::check(
             entry,
             login.identity,
-            if overdue || is_early { clock.max(entry.key.created()) } else { clock },
+            if overdue || is_early { clock.max(entry.key.created()) } else { cx.venue.latest(cx.now, clock) },
             cx.venue.rules,
         )?;
         if is_cut {
@@ -233,6 +237,7 @@ impl Copies {
         }
         let waited_us = cx.pauses.unread_us(cx.now.mono_us, clock, entry);
         if let Some(class) = entry.action.class()
+            && self.floods.is_continued_by(cx.now.mono_us, connection, entry)
             && let Err(throttle) = self.shedder.judge(
                 cx.now.mono_us,
                 Offer { waited_us, ..Offer::of(holder, entry, class) },
@@ -346,7 +351,7 @@ impl Copies {
                     ))
                 }
                 Fate::Unseen if let Stage::Throttled(class, throttle) = copy.stage => {
-                    self.throttle(ticket, class, throttle, cx);
+                    self.throttle(ticket, class, throttle, Novelty::New, cx);
                     continue;
                 }
                 Fate::Committed { .. } | Fate::Unseen => {
@@ -418,7 +423,7 @@ impl Copies {
             return self.pending.remove(ticket);
         }
         self.tally.count(&verdict);
-        self.tally.weigh(&copy.entry.action, &verdict);
+        self.tally.weigh(&copy.entry.action, &verdict, copy.is_cut());
         if let Verdict::Outcome { duplicate: false, outcome } = verdict {
             self.tally.time(cx.now.mono_us, copy);
             self.late_throttles.note(copy, outcome.effect, cx);
@@ -455,6 +460,7 @@ impl Copies {
         if !cx.venue.is_unconfirmed() {
             self.early.forget();
         }
+        self.floods.forget_idle(cx.now.mono_us);
         let queues = &mut self.queues;
         self.shedder
             .report(cx.now.mono_us, |shed| queues[usize::from(cx.routes.shard(shed.holder).0)].report(shed));

@@ -107,6 +107,12 @@ pub struct Copy {
 }
 
 impl Copy {
+    /// Whether it is a take that the engine ended early, since its holder's share was spent.
+    #[inline]
+    pub fn is_cut(&self) -> bool {
+        self.details.contains(&Detail::CUT)
+    }
+
     /// When it entered its stage, by the venue's clock.
     pub fn stage_time(&self) -> UnixMillis {
         self.arrived_time + (self.since_us - self.arrived_us) / 1000

@@ -13,7 +13,7 @@ use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId};
+use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId, UnixMillis};
 
 use crate::feeds::SubscriptionId;
 use crate::freshness::{Freshness, can_follow_a_confirmation, reads_sealed_blocks, reads_the_past};
@@ -157,20 +157,20 @@ pub fn unmarked(sent_id: u64) -> u64 {
 }
 
 /// The nodes that were lost while they held a query, which may be what ended them. After two it goes only to a node that
-/// has shown, by a new block, that it did not die with those. If that one is lost too the query fails, and a quorum is left.
+/// has shown that it did not die with those, by running an anchor of a later time. A new block would not do, since what a dead
+/// node last sent may still be on its way. If that one is lost too the query fails, and a quorum is left.
 #[derive(Default)]
 struct Losses {
     count: usize,
-    next: Option<(NodeId, Height)>,
+    /// The venue's time at the last.
+    time: UnixMillis,
 }
 
 impl Losses {
     const MOST: usize = REPLICAS - QUORUM;
 
-    fn may_go_to(&mut self, node: NodeId, routes: &Routes) -> bool {
-        self.next.take_if(|(next, _)| *next != node);
-        self.count + 1 < Self::MOST
-            || self.next.get_or_insert((node, routes.height(node))).1 < routes.height(node)
+    fn may_go_to(&self, node: NodeId, routes: &Routes) -> bool {
+        self.count + 1 < Self::MOST || routes.time(node, false).is_none_or(|time| time > self.time)
     }
 }
 
@@ -450,13 +450,13 @@ impl Queries {
     }
 
     /// Makes [`Self::poll`] send the queries that `node` held again, and returns those that must fail instead.
-    pub fn link_down(&mut self, node: NodeId) -> Vec<u64> {
+    pub fn link_down(&mut self, node: NodeId, time: UnixMillis) -> Vec<u64> {
         let mut failed = Vec::new();
         for (&id, asked) in self.asked.iter_mut().filter(|(_, asked)| asked.sent_to == Some(node)) {
             asked.sent_to = None;
             let is_a_clients_read =
                 matches!(asked.question.waiter, Waiter::Client { .. }) && !matches!(node, NodeId::Worker(..));
-            asked.losses.count += usize::from(is_a_clients_read);
+            asked.losses = Losses { count: asked.losses.count + usize::from(is_a_clients_read), time };
             if asked.losses.count == Losses::MOST {
                 failed.push(id);
             }

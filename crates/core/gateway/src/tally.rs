@@ -94,10 +94,11 @@ impl Tally {
 
     /// Counts a copy's list price as admitted or as throttled, if its verdict is either.
     #[inline]
-    pub fn weigh(&mut self, action: &Action, verdict: &Verdict) {
+    pub fn weigh(&mut self, action: &Action, verdict: &Verdict, is_cut: bool) {
         let totals = match verdict {
             Verdict::Outcome { duplicate: false, outcome } => match outcome.effect {
                 Effect::Rejected(Rejection::CancelsOnly | Rejection::Overloaded) => &mut self.throttled,
+                _ if is_cut => &mut self.throttled,
                 _ => &mut self.admitted,
             },
             Verdict::Refused(Refusal::Throttled { .. }) => &mut self.throttled,

@@ -180,6 +180,13 @@ impl Venue {
         self.clock.read(now.mono_us)
     }
 
+    /// The latest that the venue's clock can be, where `clock` is the best guess. Readings come late by as much as the venue
+    /// has slowed down, and only the local clock shows that.
+    #[inline]
+    pub fn latest(&self, now: Now, clock: UnixMillis) -> UnixMillis {
+        now.wall_ms.clamp(clock, clock + (self.outage_us - self.least_outage_us) / 1_000)
+    }
+
     fn age_us(&self, now: Now, time: UnixMillis) -> Micros {
         self.clock(now).unwrap_or(0).saturating_sub(time).saturating_mul(1_000)
     }

@@ -9,7 +9,7 @@ use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
 use tidewater_types::{Entry, Micros, Refusal};
 
-use super::{Context, Copies};
+use super::{Context, Copies, Novelty};
 use crate::limits::ANSWER_TIMEOUT_US;
 use crate::pending::{Claim, Stage};
 
@@ -34,11 +34,11 @@ impl Copies {
             };
             self.checks.get(PREFETCHED_COPIES).inspect(|&&(_, later)| self.pending.prefetch_copy(later));
             let Some(copy) = self.pending.get(ticket) else { continue };
-            // A throttle must come in time, even if the executor is slow.
+            // A refusal must come in time, even if the executor is slow.
             if let Stage::Throttled(class, throttle) = copy.stage
                 && now_us + cx.venue.check_every_us() >= copy.arrived_us + cx.venue.refusable_us
             {
-                self.throttle(ticket, class, throttle, cx);
+                self.throttle(ticket, class, throttle, Novelty::Unknown, cx);
                 self.checks.push_back((now_us + cx.venue.check_every_us(), ticket));
                 continue;
             }

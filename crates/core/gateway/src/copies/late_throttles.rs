@@ -1,5 +1,5 @@
-//! Throttles that only an outcome shows: a mass quote that the engine cut down to its cancels, and an order that it rejected
-//! as overloaded. Their workers passed them, and are told so that the operator sees who is throttled.
+//! Throttles that only an outcome shows: a mass quote that the engine cut down to its cancels, a take that it cut short, and
+//! an order that it rejected as overloaded. Their workers passed them, and are told so that the operator sees who is throttled.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ impl LateThrottles {
             // One that left here as a pull was counted when it became one.
             Effect::Rejected(Rejection::CancelsOnly) => copy.entry.action.has_pull(),
             Effect::Rejected(Rejection::Overloaded) => true,
-            _ => false,
+            _ => copy.is_cut(),
         };
         // Release 0.5.0 would close a link that told it of these.
         if !is_news || cx.venue.rules < Rules::V6 {

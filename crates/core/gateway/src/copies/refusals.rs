@@ -21,6 +21,14 @@ enum Judge {
     Engine,
 }
 
+/// Whether a throttled key is known not to have run. A client is told of a throttle only if it is.
+#[derive(Clone, Copy)]
+pub(super) enum Novelty {
+    New,
+    /// Its worker may not know, and no executor could be asked in time.
+    Unknown,
+}
+
 impl Copies {
     /// It may come from any executor, more than once, and after later attempts at the same key.
     pub fn refused(&mut self, refused: Refused, cx: &mut Context) {
@@ -105,24 +113,34 @@ impl Copies {
         cx: &mut Context,
     ) {
         let copy = self.pending.get(ticket).expect("the caller found it");
-        if let Judge::Worker(worker) = judge
-            && self.unknown_keys.include(worker, copy)
-            && !copy.hedges.is_in_doubt()
-            && (copy.retry.is_some() || self.retries.enter(copy.holder, Retry::Batched))
-        {
+        let may_have_run =
+            matches!(judge, Judge::Worker(worker) if self.unknown_keys.include(worker, copy, cx));
+        if !may_have_run || copy.hedges.is_in_doubt() {
+            self.throttle(ticket, class, throttle, Novelty::New, cx);
+        } else if copy.retry.is_some() || self.retries.enter(copy.holder, Retry::Batched) {
             (copy.stage, copy.since_us) = (Stage::Throttled(class, throttle), cx.now.mono_us);
             (copy.retry, copy.duplicate) = (Some(Retry::Batched), true);
             self.look_up(ticket);
         } else {
-            self.throttle(ticket, class, throttle, cx);
+            self.throttle(ticket, class, throttle, Novelty::Unknown, cx);
         }
     }
 
-    pub(super) fn throttle(&mut self, ticket: Ticket, class: Class, throttle: Throttle, cx: &mut Context) {
+    pub(super) fn throttle(
+        &mut self,
+        ticket: Ticket,
+        class: Class,
+        throttle: Throttle,
+        novelty: Novelty,
+        cx: &mut Context,
+    ) {
         let copy = self.pending.get(ticket).expect("the caller found it");
         let offer = Offer { waited_us: copy.unread_us, ..Offer::of(copy.holder, &copy.entry, class) };
         let arrived = copy.arrived_time.saturating_sub((copy.unread_us / 1_000).into());
         self.shedder.throttled(cx.now.mono_us, offer, (copy.entry.key, arrived), throttle);
+        if throttle.ration_per_s > 0 {
+            self.floods.note(copy);
+        }
         copy.duplicate &= !matches!(copy.stage, Stage::Throttled(..));
         if copy.entry.action.keep_only_cancels() {
             self.hold(ticket, cx);
@@ -130,11 +148,11 @@ impl Copies {
             // An earlier worker may have batched it, so it waits like any other duplicate.
             self.park(ticket, cx);
         } else {
-            self.finish(
-                ticket,
-                Verdict::Refused(self.full_disks.refusal(cx.now.mono_us, class, throttle)),
-                cx,
-            );
+            let refusal = match novelty {
+                Novelty::New => self.full_disks.refusal(cx.now.mono_us, class, throttle),
+                Novelty::Unknown => Refusal::Unavailable,
+            };
+            self.finish(ticket, Verdict::Refused(refusal), cx);
         }
     }
 

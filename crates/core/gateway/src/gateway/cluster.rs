@@ -107,9 +107,11 @@ impl Gateway {
         for ticket in self.copies.pending.of_key(sender, key).collect::<Vec<_>>() {
             let copy = self.copies.pending.get(ticket).expect("just found");
             let is_wanted = self.sessions.get(copy.connection).is_some_and(|session| session.wants_details);
-            if is_wanted && !copy.answered && !copy.details.contains(&detail) {
+            if (is_wanted || detail == Detail::CUT) && !copy.answered && !copy.details.contains(&detail) {
                 copy.details.push(detail);
-                self.sessions.reply(copy.connection, Reply::Detail { id: copy.id, detail });
+                if is_wanted {
+                    self.sessions.reply(copy.connection, Reply::Detail { id: copy.id, detail });
+                }
             }
         }
     }
@@ -329,7 +331,7 @@ impl Machine for Gateway {
             self.routes.link_down(peer);
             self.health_check.link_down(peer);
             self.feeds.supply.link_down(peer);
-            for id in self.queries.link_down(peer) {
+            for id in self.queries.link_down(peer, self.venue.clock(now).unwrap_or(0)) {
                 self.fail(now, id, QueryError::Failed);
             }
             self.sessions.seen().chain(self.queries.seen()).for_each(|seen| seen.link_down(peer));

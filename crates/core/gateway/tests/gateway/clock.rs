@@ -197,3 +197,19 @@ fn early_cancels_let_in(age_ms: u64) -> usize {
     assert!(!is_let_in(&mut rig, wall_ms, false) && !is_let_in(&mut rig, wall_ms + 1_001, true));
     (age_ms..age_ms + 10_000).take_while(|ago_ms| is_let_in(&mut rig, wall_ms - ago_ms, true)).count()
 }
+
+/// Every reading comes 2 s late, as when commits take that long, and the gateway's clock sinks to them.
+#[test]
+fn a_key_from_a_right_clock_is_not_in_the_future_while_the_venue_is_slow() {
+    let mut rig = Rig::new();
+    (rig.backlog_ms, rig.tells_clock) = (2_000, false);
+    for _ in 0..30 {
+        rig.now.wall_ms = rig.venue_ms();
+        let entry = rig.submit_cancel(1);
+        rig.run_ms(1_200);
+        rig.notify(&entry, ran(&entry));
+        assert!(!rig.verdicts().contains(&(1, Verdict::Refused(Refusal::KeyInFuture))));
+    }
+    let now_ms = rig.venue_ms();
+    assert!(error_ms(&mut rig) > 1_000 && !lets_a_cancel_in(&mut rig, now_ms, now_ms + 1_100, false));
+}

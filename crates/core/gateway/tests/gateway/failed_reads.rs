@@ -1,6 +1,8 @@
 //! A read that ends the node that serves it.
 
+use tidewater_types::Height;
 use tidewater_types::client::{Reply, Request};
+use tidewater_types::peer::ToGateway;
 use tidewater_types::query::{Answer, Query, QueryError};
 
 use crate::rig::*;
@@ -46,4 +48,20 @@ fn a_read_that_one_node_has_held_for_long_still_goes_to_the_next() {
     rig.faults.insert(executor(0), Fault::Down);
     rig.run_ms(40);
     assert!(matches!(rig.take_replies()[..], [Reply::Answer { answer: Answer::Header(_), .. }]));
+}
+
+#[test]
+fn a_read_outlasts_nodes_that_died_together_though_their_last_blocks_come_late() {
+    let mut rig = asked();
+    let (height, time) = (rig.height(), rig.venue_ms());
+    rig.faults = (0..7).map(|replica| (executor(replica), Fault::Silent)).collect();
+    for (replica, blocks) in [(0, 1), (1, 2), (3, 3)] {
+        let (height, clock) = (Height(height.0 + blocks), Default::default());
+        let late = ToGateway::Heartbeat { serving: true, height, time, clock, shards: 2 };
+        rig.hear(executor(replica), late);
+        rig.run_ms(5);
+        rig.faults.insert(executor(replica), Fault::Down);
+        rig.run_ms(15);
+    }
+    assert_eq!(rig.take_replies(), []);
 }

@@ -80,6 +80,8 @@ pub struct Rig {
     pub sealing: bool,
     /// How far the executors trail the venue's clock.
     pub backlog_ms: u64,
+    /// Workers read the clock to their gateways, as they do unless commits are far behind it.
+    pub tells_clock: bool,
     /// How far the venue's clock has been steered.
     pub steered_us: i64,
     /// Blocks go on, but their time stands still.
@@ -176,6 +178,7 @@ impl Rig {
             now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
             backlog_ms: 0,
+            tells_clock: true,
             steered_us: 0,
             clock_stands: false,
             view_lag: 0,
@@ -378,7 +381,8 @@ impl Rig {
             let fit = fault != Some(Fault::Unfit);
             if let NodeId::Worker(..) = node {
                 self.hear(node, ToGateway::Health { healthy: fit });
-                if self.now.mono_us.is_multiple_of(200_000)
+                if self.tells_clock
+                    && self.now.mono_us.is_multiple_of(200_000)
                     && self.watermarks.get(&node).is_some_and(Option::is_some)
                 {
                     let (epoch, time_us) = (self.height().epoch(), self.venue_ms() * 1_000);

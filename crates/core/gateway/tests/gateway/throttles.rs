@@ -1,6 +1,8 @@
 //! Which copies a gateway throttles by itself. Some look like a flood's, and must not be.
 
+use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
+use tidewater_types::detail::Detail;
 use tidewater_types::peer::{Decline, Throttle, ToGateway};
 use tidewater_types::*;
 
@@ -108,4 +110,96 @@ fn pulls_beyond_their_ration_do_not_reach_the_worker() {
     let is_throttled = |(_, it): &&(u32, Verdict)| matches!(it, Verdict::Refused(Refusal::Throttled { .. }));
     assert!((17..=22).contains(&pulled), "{pulled} pulls were passed on in 200 ms");
     assert_eq!(rig.verdicts().iter().filter(is_throttled).count(), 201 - pulled);
+}
+
+/// A cancel that has run, by way of another gateway. Its sender's clock is ahead by `lead_ms`.
+fn ran_elsewhere(rig: &mut Rig, lead_ms: u64) -> Entry {
+    let entry = Entry { key: Key::new(rig.venue_ms() + lead_ms, 0), ..rig.cancel() };
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    entry
+}
+
+/// Sends it again. Each worker that gets it declines it so.
+fn retry(rig: &mut Rig, entry: &Entry, decline: Decline) -> Verdict {
+    rig.submit(9, entry);
+    for sent in std::mem::take(&mut rig.submissions) {
+        rig.decline(&sent, decline);
+    }
+    rig.run_ms(3_000);
+    let [(9, verdict)] = &rig.verdicts()[..] else { panic!("it had no verdict, or several") };
+    verdict.clone()
+}
+
+/// The worker has heard of a commit past the deadline, and so has forgotten the key. The gateway's executor has not yet.
+#[test]
+fn a_retry_at_its_deadline_gets_the_first_outcome() {
+    let mut rig = Rig::new();
+    rig.backlog_ms = 100;
+    rig.run_ms(2_000);
+    let entry = ran_elsewhere(&mut rig, 0);
+    rig.run_ms(entry.key.deadline() + 20 - rig.venue_ms());
+    let verdict = retry(&mut rig, &entry, THROTTLED);
+    assert!(verdict == outcome(true), "the retry got {verdict:?}");
+}
+
+#[test]
+fn a_retry_of_a_key_from_a_faster_clock_gets_the_first_outcome() {
+    let mut rig = Rig::new();
+    rig.run_ms(2_000);
+    let entry = ran_elsewhere(&mut rig, 300);
+    rig.submit_cancel(1);
+    let flood = rig.submission();
+    rig.decline(&flood, throttled(125));
+    rig.take_replies();
+    let verdict = retry(&mut rig, &entry, Decline::Duplicate);
+    assert!(verdict == outcome(true), "the retry got {verdict:?}");
+}
+
+#[test]
+fn a_retry_at_a_new_worker_is_not_throttled_while_no_executor_answers() {
+    let mut rig = Rig::new();
+    let entry = ran_elsewhere(&mut rig, 0);
+    rig.run_ms(2_000);
+    rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::Deaf)));
+    let verdict = retry(&mut rig, &entry, THROTTLED);
+    assert_eq!(verdict, Verdict::Refused(Refusal::Unavailable));
+}
+
+#[test]
+fn a_take_that_is_cut_counts_as_throttled() {
+    let mut rig = Rig::new();
+    let market = MarketId(0);
+    let order = Order {
+        account: AccountId(0),
+        market,
+        side: Side::Buy,
+        time_in_force: TimeInForce::ImmediateOrCancel,
+        reduce_only: false,
+        self_trade: Default::default(),
+        price: Price(9),
+        size: Size(100),
+    };
+    let entry @ Entry { sender, key, .. } = Entry { action: Action::Place(order), ..rig.cancel() };
+    rig.submit(1, &entry);
+    rig.hear(executor(0), ToGateway::Details(vec![(OrderRef { sender, key }, Detail::CUT)]));
+    let outcome = Outcome { effect: Effect::Placed { market, filled: Size(4), resting: Size(0) }, ..DONE };
+    rig.notify(&entry, Fate::Ran { content: entry.action.fingerprint(), outcome });
+    let counts = rig.admitted_and_throttled(Class::Take);
+    assert_eq!(counts, [0.0, 1.0]);
+}
+
+#[test]
+fn a_ration_refuses_its_floods_keys_and_none_that_come_on_another_connection() {
+    let (mut rig, other) = (Rig::new(), tidewater_gateway::ConnectionId(2));
+    rig.connect(other, &[ALICE]);
+    rig.run_ms(2_000);
+    rig.submit_cancel(1);
+    let flood = rig.submission();
+    rig.decline(&flood, throttled(125));
+    let entry = ran_elsewhere(&mut rig, 10);
+    rig.send(other, client::Request::Submit { id: 2, entry: entry.clone() });
+    assert_eq!(rig.submission().1.entry, entry);
+    rig.run_ms(1);
+    rig.submit_cancel(3);
+    assert!(rig.submissions.is_empty() && matches!(rig.verdicts()[..], [(1, _), (3, Verdict::Refused(_))]));
 }
