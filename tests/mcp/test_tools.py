@@ -183,3 +183,20 @@ async def test_a_throttled_order_says_when_to_retry_and_keeps_its_id(agent: Dele
             effect("operator restrict alice --off")
         assert not (await tools.insist("place", **order("a")))["repeated"]
     assert agent.position() == Decimal("0.001")
+
+
+async def test_a_position_that_is_larger_than_any_order_is_not_called_closed(agent: Delegate) -> None:
+    effect("operator list-market DUST-PERP 10 --tick 1 --lot 0.000001")
+    effect("operator price DUST-PERP 10")
+    agent.grant()
+    async with agent.serve() as tools:
+        for part in ("a", "b"):
+            effect("quote DUST-PERP --asks 3000@10 --as bob --account 1")
+            await tools("place", **order(part, market="DUST-PERP", size="3000"))
+        effect("quote DUST-PERP --bids 3000@10,3000@10 --as bob --account 1")
+        closes = [await tools("close_position", order_id=it, market="DUST-PERP") for it in ("c", "c", "d")]
+        assert [(it["status"], it["filled"]) for it in closes] == [
+            ("lapsed", "4294.967295"),
+            ("lapsed", "4294.967295"),
+            ("filled", "1705.032705"),
+        ]

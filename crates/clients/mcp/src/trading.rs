@@ -163,15 +163,23 @@ impl Tool for ClosePosition {
             order == sized(order.side, order.size) && earlier.trigger.is_none()
         };
         if let Some(earlier) = earlier {
-            return repeat(agent, earlier, is_same).await;
+            return Ok(as_close(earlier.order.order.size, repeat(agent, earlier, is_same).await?));
         }
         let held = view.positions.iter().find(|it| it.market == market);
         let lots = held.map(|it| it.size).filter(|&lots| lots != 0).ok_or_else(Trouble::no_position)?;
         let size = Size(lots.unsigned_abs().try_into().unwrap_or(u32::MAX));
         let order = sized(if lots > 0 { Side::Sell } else { Side::Buy }, size);
         let action = Placement { order, after: None, deadline: None }.labelled(Some(id.label()));
-        place(agent, attempt, &grant, action, is_same).await
+        Ok(as_close(size, place(agent, attempt, &grant, action, is_same).await?))
     }
+}
+
+/// A position can be larger than any order, so the largest may fill and leave some.
+fn as_close(size: Size, mut shown: Value) -> Value {
+    if size == Size(u32::MAX) && shown["status"] == "filled" {
+        shown["status"] = "lapsed".into();
+    }
+    shown
 }
 
 /// A call names no account, so it is the same call after the grant has moved.

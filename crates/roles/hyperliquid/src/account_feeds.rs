@@ -15,6 +15,7 @@ use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::stops::Fired;
 use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
+use tokio::time::Instant;
 
 use crate::accounts::Account;
 use crate::channel::{QUERIES_AT_ONCE, unpack};
@@ -65,9 +66,14 @@ struct Gap {
 }
 
 impl Private {
-    /// The channel begins after block `height`, the gateway's newest at `time`. Its client may have been told of later fills
+    /// The channel begins after block `height`, the gateway's newest at a time within `time`. Its client may have been told of later fills
     /// elsewhere by then, so those are in the snapshot too.
-    pub async fn start(self, account: Account, mut height: Height, time: UnixMillis) -> Result<Follower> {
+    pub async fn start(
+        self,
+        account: Account,
+        mut height: Height,
+        time: RangeInclusive<UnixMillis>,
+    ) -> Result<Follower> {
         let (mut open, mut snapshot) = (Open::default(), None);
         let mut gap = Gap { after: height, ..Gap::default() };
         account.link.channel.catch_up(height).await?;
@@ -80,6 +86,8 @@ impl Private {
             }
             Self::Fills => {
                 let Page { rows: mut fills, incomplete, .. } = account.recent_fills().await?;
+                let is_close = fills.iter().any(|row| row.cursor.height > height && time.contains(&row.time));
+                let time = if is_close { narrowed(&account, time).await } else { *time.end() };
                 let earlier = fills.iter().filter(|row| row.time < time);
                 height = earlier.map(|row| row.cursor.height).fold(height, Height::max);
                 fills.retain(|row| row.cursor.height <= height);
@@ -100,6 +108,16 @@ impl Private {
             Self::Events => {}
         }
         Ok(Follower { private: self, account, height, snapshot, open, gap, positions: None })
+    }
+}
+
+/// `time` reaches from the gateway's clock, which is late, to its host's, which may be fast. A fill that any client has been told
+/// of is known to a quorum, so the gateway's is late by no more than it takes to hear from one.
+async fn narrowed(account: &Account, time: RangeInclusive<UnixMillis>) -> UnixMillis {
+    let asked = Instant::now();
+    match account.confirm().await {
+        Ok(()) => *time.end().min(&(time.start() + asked.elapsed().as_micros().div_ceil(1_000) as u64)),
+        Err(_) => *time.end(),
     }
 }
 

@@ -31,6 +31,7 @@ mod names;
 mod open_orders;
 mod outbox;
 mod pages;
+mod placed;
 mod positions;
 mod shapes;
 mod signature;

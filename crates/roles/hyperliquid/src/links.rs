@@ -36,6 +36,7 @@ pub struct Link {
     fetching: tokio::sync::Mutex<()>,
     pub funding: Mutex<Vec<Arc<Funding>>>,
     pub marks: crate::marks::Marks,
+    pub placed: crate::placed::Placed,
 }
 
 #[derive(Default)]
@@ -68,7 +69,7 @@ impl Service {
             if channel.is_err() {
                 sleep(LOGIN_PAUSE).await;
             }
-            let (signs_as_mainnet, agents, fetching, funding, marks) = Default::default();
+            let (signs_as_mainnet, agents, fetching, funding, marks, placed) = Default::default();
             let link = Arc::new(Link {
                 token,
                 channel: Arc::new(channel?),
@@ -77,6 +78,7 @@ impl Service {
                 fetching,
                 funding,
                 marks,
+                placed,
             });
             // Of logins side by side only the first is kept, so that each read follows the outcomes before it.
             let mut open = lock(open);

@@ -19,6 +19,9 @@ use crate::coins::Coin;
 use crate::fills::FillRow;
 use crate::names::{Cloid, forced_oid, oid, tid, trade_hash};
 
+/// For a figure that is not known, in a field that clients cannot do without. They read it as a number that equals no other.
+pub const UNKNOWN: &str = "NaN";
+
 /// What its clients call the quote currency.
 pub const CURRENCY: &str = "USDC";
 
@@ -338,7 +341,7 @@ impl Coin {
             trade: self.trade((fill.side, fill.price, fill.size), row),
             // NautilusTrader drops a fill whose mark is null, so 0 stands for one that is not known.
             liquidation: (fill.kind == FillKind::Liquidation).then(|| {
-                json!({ "liquidatedUser": user, "markPx": self.format_mark(mark.unwrap_or(Price(0))), "method": "market" })
+                json!({ "liquidatedUser": user, "markPx": mark.map_or(UNKNOWN.into(), |it| self.format_mark(it)), "method": "market" })
             }),
             start_position: start.map(|lots| self.spec.format_lots(lots)),
             dir: direction(fill, start),

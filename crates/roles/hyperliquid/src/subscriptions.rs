@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use futures_util::future::BoxFuture;
@@ -96,8 +97,8 @@ pub struct Change {
     asked: Value,
     /// The gateway's newest block when it was read. The channel begins after that, however long it takes to set up.
     height: Option<Height>,
-    /// The venue's time then.
-    time: UnixMillis,
+    /// The earliest and the latest that the venue's time then was.
+    time: RangeInclusive<UnixMillis>,
 }
 
 /// Clients tell by these words and the JSON which subscription an error is of.
@@ -111,9 +112,9 @@ fn refusal(asked: &Value, failure: Failure) -> Failure {
 }
 
 /// A gateway's `clock` is late by its distance from the leader. This host's makes up for that, as far as it can be right.
-fn present(clock: UnixMillis, wall: SystemTime) -> UnixMillis {
+fn present(clock: UnixMillis, wall: SystemTime) -> RangeInclusive<UnixMillis> {
     let wall = wall.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64);
-    wall.clamp(clock, clock + FURTHEST_MS)
+    clock..=wall.clamp(clock, clock + FURTHEST_MS)
 }
 
 impl Change {
@@ -128,7 +129,7 @@ impl Change {
         let subscription = read().map_err(|failure| refusal(&asked, failure))?;
         let (height, time) = connect(bridge, None)
             .await
-            .map_or((None, 0), |it| (it.height, present(it.time, SystemTime::now())));
+            .map_or((None, 0..=0), |it| (it.height, present(it.time, SystemTime::now())));
         Ok(Self { is_start, subscription, asked, height, time })
     }
 }
@@ -229,7 +230,7 @@ impl Subscriptions {
     async fn follower(
         &self,
         name: &Name,
-        &Change { height, time, .. }: &Change,
+        &Change { height, ref time, .. }: &Change,
     ) -> Result<BoxFuture<'static, Failure>> {
         let (service, out) = (&self.caller.service, self.out.clone());
         Ok(match *name {
@@ -257,7 +258,7 @@ impl Subscriptions {
                 let account = self.caller.account(user).await?;
                 // It also fails for a link that has lost its grant.
                 let present = account.view().await?.height;
-                let follower = private.start(account, height.unwrap_or(present), time).await?;
+                let follower = private.start(account, height.unwrap_or(present), time.clone()).await?;
                 let feed = follower.open_feed().await?.admitted().await?;
                 Box::pin(follower.follow(feed, self.caller.clone(), out))
             }
@@ -274,7 +275,8 @@ mod tests {
     const NOW: UnixMillis = 1_800_000_000_000;
 
     fn cut(gateway_late_ms: u64, host_ahead_ms: u64) -> UnixMillis {
-        present(NOW - gateway_late_ms, SystemTime::UNIX_EPOCH + Duration::from_millis(NOW + host_ahead_ms))
+        *present(NOW - gateway_late_ms, SystemTime::UNIX_EPOCH + Duration::from_millis(NOW + host_ahead_ms))
+            .end()
     }
 
     #[test]
@@ -283,9 +285,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: later fills are in the snapshot")]
-    fn known_issue_a_fast_host_cuts_a_snapshot_at_the_present() {
-        assert!(cut(0, 5_000) <= NOW + FURTHEST_MS);
-        assert_eq!(cut(0, 200), NOW, "known issue: later fills are in the snapshot");
+    fn a_wrong_host_moves_the_cut_no_further_than_any_distance() {
+        assert_eq!(cut(0, 5_000), NOW + FURTHEST_MS);
     }
 }

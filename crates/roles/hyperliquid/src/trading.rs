@@ -183,7 +183,11 @@ impl<'a> Trader<'a> {
     async fn send_as(&self, item: usize, asked: &actions::Order, forms: &[Action]) -> Result<Status> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
         let ran = self.signed.send(keys, forms).await?;
-        let (sent, mut status) = (&forms[ran.form], self.status(ran, asked).await?);
+        let sent = &forms[ran.form];
+        if let Effect::Placed { resting: Size(1..), .. } | Effect::Done = ran.effect {
+            self.account.link.placed.note(ran.key, sent.label(), sent.predecessor().map(Predecessor::key));
+        }
+        let mut status = self.status(ran, asked).await?;
         // The shared cloid names another order.
         if let (Status::Resting { cloid, .. }, Action::PlaceStop(stop)) = (&mut status, sent) {
             cloid.take_if(|_| stop.0.label != asked.cloid.map(|it| it.0));

@@ -14,6 +14,7 @@ use crate::accounts::Account;
 use crate::failure::Result;
 use crate::fills::FillRow;
 use crate::names::{oid, tid};
+use crate::shapes::UNKNOWN;
 use crate::socket::message;
 
 /// The open order that this record ends unfilled, unless somebody cancelled or replaced it, or revoked its sender. `filled` has
@@ -68,10 +69,10 @@ impl Account {
                     .value_of(u128::from(fill.price.0) * u128::from(fill.size.0))
                     .0;
             }
-            // No block holds the account's equity, and clients cannot read an event that lacks it.
+            // No block holds the account's equity.
             let liquidation = json!({
                 "lid": tid(block[0].cursor), "liquidator": Address::default(), "liquidated_user": self.link.token.wallet,
-                "liquidated_ntl_pos": value.to_decimal(), "liquidated_account_value": "0",
+                "liquidated_ntl_pos": value.to_decimal(), "liquidated_account_value": UNKNOWN,
             });
             Ok(message("user", &json!({ "liquidation": liquidation })))
         };

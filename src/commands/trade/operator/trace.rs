@@ -29,6 +29,10 @@ use crate::commands::trade::session::{Session, explain};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A gateway records no stall that is shorter.
+const UNSEEN_MS: u16 = 30;
+const UNRECORDED: &str = "Time behind its connection's earlier messages is not recorded.";
+
 #[derive(Clone, Serialize)]
 struct Story {
     key: json::Key,
@@ -259,7 +263,7 @@ fn show(Story { key, made, notes, end }: &Story) -> Result<()> {
                 "held up",
                 &match arrival.as_ref().zip(*stalled_ms) {
                     None => "not known, so the venue may have had it earlier".to_owned(),
-                    Some((_, 0)) => "no".to_owned(),
+                    Some((_, 0)) => format!("no stall of over {UNSEEN_MS} ms. {UNRECORDED}"),
                     Some((it, stalled_ms)) => format!(
                         "yes: it lay unread for up to {stalled_ms} ms while its gateway or worker stalled, so it may have \
                          arrived at {}",

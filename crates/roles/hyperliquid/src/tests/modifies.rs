@@ -21,6 +21,7 @@ struct Venue {
     /// What a read shows that has not been confirmed.
     behind: BTreeMap<Key, Option<Label>>,
     cancelled: Vec<Label>,
+    lacks_history: bool,
 }
 
 impl Venue {
@@ -69,6 +70,7 @@ impl Venue {
     fn answer(&self, query: Query, is_confirmed: bool) -> Answer {
         let Order { market, side, price, size: remaining, reduce_only, .. } = order();
         match query {
+            Query::Past(_) if self.lacks_history => Answer::Error(QueryError::Unavailable),
             Query::LabelledOrders { .. } => {
                 let show = |(&key, &label)| {
                     let order = OrderRef { sender: LINK, key };
@@ -183,6 +185,24 @@ async fn the_order_that_is_placed_instead_inherits_the_cloid_and_is_stopped_by_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_order_that_this_gateway_placed_passes_its_cloid_on_while_the_history_cannot_be_read() {
+    for first in [None, Some(cloid(2))] {
+        let rig = Rig::new(Venue { lacks_history: true, ..Venue::default() }).await;
+        let order =
+            json!({ "a": 0, "b": true, "p": "1", "s": "1", "r": false, "t": { "limit": { "tif": "Alo" } } });
+        let order = crate::actions::Order { cloid: first, ..serde_json::from_value(order).unwrap() };
+        let keys = Keys::new(START - 1, &[2; 32], Address::default()).unwrap();
+        let signed = Signed { keys, ..signed(&rig.account.link.channel, None) };
+        let trader = Trader::to_place(&signed, &rig.account, [&order]).await.unwrap();
+        let placed = trader.place_all(&[order], crate::actions::Grouping::Na).await;
+        let [Ok(Status::Resting { oid, .. })] = placed[..] else { panic!("it does not rest") };
+        lock(&rig.venue).open.clear();
+        assert!(rig.modify(OrderName::Oid(oid), None, |_| {}).await.is_ok());
+        assert_eq!(rig.open_cloids(), [first.map(|it| it.0)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_on_both_sides_of_finalize_place_it_once() {
     for (rules, cloid) in [([Rules::V6, Rules::V7], None), ([Rules::V7, Rules::V6], Some(cloid(1).0))] {
         let rig = Rig::new(Venue::default()).await;
@@ -217,7 +237,8 @@ async fn the_replace_that_missed_is_shown_as_no_order() {
             account: Some(AccountId(0)),
             effect: Effect::Rejected(why),
         };
-        let mut follower = crate::account_feeds::Private::Orders.start(account, Height(0), 0).await.unwrap();
+        let mut follower =
+            crate::account_feeds::Private::Orders.start(account, Height(0), 0..=0).await.unwrap();
         assert_eq!(follower.orders(Height(5), START, &[ran]).await.unwrap().is_some(), is_shown);
     }
 }

@@ -46,7 +46,7 @@ async fn heard(open: Vec<(u64, u32)>, at: u64, record: Record) -> Vec<String> {
     });
     let account = account(bridge).await;
     account.coins([market].into_iter()).await.unwrap();
-    let mut follower = Private::Orders.start(account, Height(10), 0).await.unwrap();
+    let mut follower = Private::Orders.start(account, Height(10), 0..=0).await.unwrap();
     let Some(text) = follower.orders(Height(at), START, &[record]).await.unwrap() else { return Vec::new() };
     let update = &serde_json::from_str::<Value>(&text).unwrap()["data"][0];
     [&update["status"], &update["order"]["sz"]].map(|it| it.as_str().unwrap().to_owned()).into()
@@ -117,7 +117,7 @@ async fn a_reduce_only_amendments_size_has_what_it_inherited_and_not_what_it_los
     let entry = tidewater_types::Entry { sender: NAME.sender, key: NAME.key, action };
     let effect = Effect::Placed { market: order.market, filled: Size(0), resting: Size(5) };
     let records = [Record::Ran { entry, account: Some(order.account), effect }];
-    let mut follower = Private::Orders.start(account, Height(0), 0).await.unwrap();
+    let mut follower = Private::Orders.start(account, Height(0), 0..=0).await.unwrap();
     let text = follower.orders(Height(5), START, &records).await.unwrap().unwrap();
     assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["data"][0]["order"]["origSz"], "9");
 }

@@ -153,7 +153,7 @@ async fn of_blocks(account: &Account, first: u64, last: u64) -> Vec<Value> {
 #[tokio::test(start_paused = true)]
 async fn a_fill_has_its_start_and_direction_in_the_history_and_on_the_socket() {
     let (account, past) = account_with(Past::default()).await;
-    let mut follower = Private::Events.start(account_of(&account), Height(0), 0).await.unwrap();
+    let mut follower = Private::Events.start(account_of(&account), Height(0), 0..=0).await.unwrap();
     let trades = [2, 1, -1, -5, -1, 1, 4, -1];
     trades.iter().for_each(|&lots| lock(&past).trade(0, lots));
     let mut heard = Vec::new();
@@ -290,7 +290,7 @@ async fn a_payment_of_funding_is_the_same_in_the_history_and_on_the_socket() {
         assert_eq!(row["delta"].as_object_mut().unwrap().remove("type").unwrap(), "funding");
         assert_eq!(&row["delta"], wanted);
     }
-    let follower = Private::Fundings.start(account_of(&account), Height(1), 0).await.unwrap();
+    let follower = Private::Fundings.start(account_of(&account), Height(1), 0..=0).await.unwrap();
     let heard = follower.payments(Height(2), &records).await.unwrap();
     assert_eq!(
         serde_json::from_str::<Value>(&heard[0]).unwrap()["data"]["fundings"],
@@ -305,7 +305,8 @@ async fn a_payment_of_funding_is_the_same_in_the_history_and_on_the_socket() {
 async fn the_snapshot_has_the_fills_from_before_its_subscription_though_the_gateway_lacks_their_blocks() {
     let (account, past) = account_with(Past::default()).await;
     (0..8).for_each(|_| lock(&past).trade(0, 1));
-    let mut follower = Private::Fills.start(account_of(&account), Height(1), START + 4).await.unwrap();
+    let mut follower =
+        Private::Fills.start(account_of(&account), Height(1), START + 4..=START + 4).await.unwrap();
     let snapshot: Value = serde_json::from_str(&follower.snapshot.take().unwrap()).unwrap();
     assert_eq!(snapshot["data"]["fills"], Value::from(of_blocks(&account, 1, 3).await));
     // Those of an order that was sent afterwards are news.
@@ -313,9 +314,18 @@ async fn the_snapshot_has_the_fills_from_before_its_subscription_though_the_gate
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fast_host_puts_no_later_fill_in_the_snapshot_of_a_gateway_that_is_near_its_quorum() {
+    let (account, past) = account_with(Past::default()).await;
+    (0..8).for_each(|_| lock(&past).trade(0, 1));
+    let follower =
+        Private::Fills.start(account_of(&account), Height(1), START + 4..=START + 204).await.unwrap();
+    assert_eq!(follower.height, Height(3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_fills_of_blocks_that_have_come_together_are_read_together() {
     let (account, past) = account_with(Past::default()).await;
-    let mut follower = Private::Events.start(account_of(&account), Height(0), 0).await.unwrap();
+    let mut follower = Private::Events.start(account_of(&account), Height(0), 0..=0).await.unwrap();
     (0..8).for_each(|_| lock(&past).trade(0, 1));
     let (market, price, size, party) = (MarketId(0), Price(1), Size(1), Party::HIDDEN);
     let record =

@@ -71,12 +71,12 @@ async fn a_link_has_fewer_queries_under_way_than_its_holder_may() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_liquidation_shows_the_mark_of_its_block_or_0_and_never_its_own_price() {
+async fn a_liquidation_shows_the_mark_of_its_block_or_nan_and_never_its_own_price() {
     let Order { market, side, size, .. } = order();
     let (price, kind, fee) = (Price(990), FillKind::Liquidation, Money(0));
     let fill =
         PastFill { market, side, price, size, is_maker: false, kind, order: None, fee, realised: None };
-    for (kept, shown) in [(vec![(0, Price(995))], "995.0"), (Vec::new(), "0.0")] {
+    for (kept, shown) in [(vec![(0, Price(995))], "995.0"), (Vec::new(), "NaN")] {
         // It is asked at most once.
         let mut marks = Some(PastAnswer::Marks(kept));
         let mut reply = move |request| {
@@ -189,4 +189,14 @@ async fn a_read_waits_for_a_slow_block_until_the_gateway_would_call_that_an_outa
         let channel = Channel::open(&bridge, None, || ()).await.unwrap();
         assert_eq!(channel.catch_up_to_time(START + 1).await.is_ok(), is_answered);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liquidation_gives_no_false_value_of_its_account() {
+    let account = account(answering(Arc::new(START.into()), |query| without_past(None, false, query))).await;
+    let fill = PastFill { kind: FillKind::Liquidation, is_maker: false, order: None, ..a_fill() };
+    let events = account.liquidations(&page(Some((fill, None)), false).rows).await.unwrap();
+    let event: Value = serde_json::from_str(&events[0]).unwrap();
+    let value = &event["data"]["liquidation"]["liquidated_account_value"];
+    assert_eq!(value, "NaN");
 }

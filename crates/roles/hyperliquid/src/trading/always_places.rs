@@ -57,8 +57,12 @@ impl Trader<'_> {
             OrderName::Cloid(cloid) => Some(cloid),
             OrderName::Oid(_) if missed == Rejection::UnknownOrder => None,
             OrderName::Oid(oid) => {
-                let order = self.account.own_order(own_key(oid)?).await?;
-                order.and_then(|it| Cloid::parse(it.label?.as_str()))
+                let key = own_key(oid)?;
+                let label = match self.account.link.placed.label_of(key) {
+                    Some(label) => label,
+                    None => self.account.own_order(key).await?.and_then(|it| it.label),
+                };
+                label.and_then(|it| Cloid::parse(it.as_str()))
             }
         })
     }

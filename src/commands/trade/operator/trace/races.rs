@@ -8,7 +8,7 @@ use serde_json::json;
 use tidewater_json as json;
 use tidewater_types::{AccountId, UnixMillis};
 
-use super::{End, Story, Tracer};
+use super::{End, Story, Tracer, UNRECORDED, UNSEEN_MS};
 use crate::commands::table::{print, table};
 use crate::commands::trade::history::utc;
 use crate::commands::trade::operator::past;
@@ -80,15 +80,18 @@ fn compare(late_ms: i64, stalled_ms: Option<u16>) -> String {
             "The cancel and the take were read in the same tick of the venue's clock.".into()
         }
         None => format!("{read}. Whether it had lain unread is not known."),
-        Some(0) => format!("{read}, and no stall had held it up."),
         Some(ms) if i64::from(ms) >= late_ms => {
             format!(
                 "{read}, but a stall in the venue had held it up for up to {ms} ms. It may have come first."
             )
         }
-        Some(ms) => {
-            format!("{read}. A stall had held it up for {ms} ms at most, which does not explain that.")
+        Some(_) if i64::from(UNSEEN_MS) >= late_ms => {
+            format!("{read}. A stall that short is not recorded, so it may have come first.")
         }
+        Some(0) => format!("{read}, and no stall of over {UNSEEN_MS} ms had held it up. {UNRECORDED}"),
+        Some(ms) => format!(
+            "{read}. A stall had held it up for {ms} ms at most, which does not explain that. {UNRECORDED}"
+        ),
     }
 }
 
@@ -113,7 +116,7 @@ fn column(story: &Story) -> [Option<String>; 8] {
         story.made.clone(),
         arrival.as_ref().map(|it| utc(it.stamp_ms)),
         arrival.as_ref().map(|it| it.gateway.to_string()),
-        stalled_ms.map(|ms| if ms == 0 { "no".into() } else { format!("up to {ms} ms") }),
+        stalled_ms.map(|ms| format!("up to {} ms", ms.max(UNSEEN_MS))),
         Some(outcome.height.to_string()),
         Some(explain(&outcome.effect)),
     ]
@@ -129,6 +132,8 @@ mod tests {
             (490, Some(500), "may have come first"),
             (490, Some(100), "does not explain"),
             (490, Some(0), "no stall"),
+            (490, Some(0), "earlier messages is not recorded"),
+            (20, Some(0), "may have come first"),
             (490, None, "not known"),
             (-20, Some(0), "20 ms before the take. The venue delayed it"),
         ] {
