@@ -176,7 +176,7 @@ test("a wrong field, a rejection and a throttle are named", async ({ trading, ve
     ["99.123", "1", "The price must be a multiple of 0.01."],
     ["99", "x", "The size must be a number"],
     ["99", "1,000", "no commas"],
-    ["99", "-1", "The size must be a number"],
+    ["99", "-1", "The size must be above 0."],
   ] as const) {
     await trading.place("Limit", "Buy", { Price, Size });
     await expect(trading.ticket).toContainText(mistake);

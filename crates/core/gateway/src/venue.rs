@@ -28,6 +28,8 @@ pub struct Venue {
     /// The cold start that `clock` runs from.
     start: u64,
     clock: Clock,
+    /// When a worker last read it out.
+    read_at_us: Micros,
     /// The block that its state was last told for.
     stated: Height,
     /// How old `time` was when it came.
@@ -58,6 +60,7 @@ impl Venue {
             rules: Rules::CURRENT,
             start: 0,
             clock: Clock::default(),
+            read_at_us: 0,
             stated: Height(0),
             lag_us: 0,
             calm_lag: (0, 0),
@@ -130,6 +133,7 @@ impl Venue {
             self.clock.forget_readings();
         }
         self.clock.hear(now.mono_us, reading.time_us / 1_000);
+        self.read_at_us = now.mono_us;
     }
 
     pub fn hear_clock_state(&mut self, now: Now, height: Height, state: ClockState) {
@@ -180,11 +184,13 @@ impl Venue {
         self.clock.read(now.mono_us)
     }
 
-    /// The latest that the venue's clock can be, where `clock` is the best guess. Readings come late by as much as the venue
-    /// has slowed down, and only the local clock shows that.
+    /// The latest that the venue's clock can be, where `clock` is the best guess. Workers' readings come late by as much as the
+    /// venue has slowed down, and stop once commits are far behind. Only the local clock can then show how late the guess is.
     #[inline]
     pub fn latest(&self, now: Now, clock: UnixMillis) -> UnixMillis {
-        now.wall_ms.clamp(clock, clock + (self.outage_us - self.least_outage_us) / 1_000)
+        let is_read = now.mono_us < self.read_at_us + self.least_outage_us;
+        let late_us = if is_read { self.outage_us - self.least_outage_us } else { MAX_LAG_US };
+        now.wall_ms.clamp(clock, clock + late_us / 1_000)
     }
 
     fn age_us(&self, now: Now, time: UnixMillis) -> Micros {

@@ -54,7 +54,7 @@ fn a_read_that_one_node_has_held_for_long_still_goes_to_the_next() {
 fn a_read_outlasts_nodes_that_died_together_though_their_last_blocks_come_late() {
     let mut rig = asked();
     let (height, time) = (rig.height(), rig.venue_ms());
-    rig.faults = (0..7).map(|replica| (executor(replica), Fault::Silent)).collect();
+    (rig.sealing, rig.clock_stands) = (false, true);
     for (replica, blocks) in [(0, 1), (1, 2), (3, 3)] {
         let (height, clock) = (Height(height.0 + blocks), Default::default());
         let late = ToGateway::Heartbeat { serving: true, height, time, clock, shards: 2 };

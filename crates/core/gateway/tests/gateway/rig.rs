@@ -326,7 +326,10 @@ impl Rig {
                 continue;
             }
             let notices = vec![Notice { sender, key, fate }];
-            self.hear(node, ToGateway::Executed { time: self.venue_ms(), notices, sealed: None });
+            self.hear(
+                node,
+                ToGateway::Executed { time: self.venue_ms() - self.backlog_ms, notices, sealed: None },
+            );
         }
         self.settle();
     }
