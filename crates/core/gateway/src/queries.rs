@@ -13,7 +13,7 @@ use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId, UnixMillis};
+use tidewater_types::{Fate, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId, UnixMillis};
 
 use crate::feeds::SubscriptionId;
 use crate::freshness::{Freshness, can_follow_a_confirmation, reads_sealed_blocks, reads_the_past};

@@ -206,9 +206,9 @@ fn a_key_from_a_right_clock_is_not_in_the_future_while_the_venue_is_slow() {
     for _ in 0..30 {
         rig.now.wall_ms = rig.venue_ms();
         let entry = rig.submit_cancel(1);
-        rig.run_ms(1_200);
         rig.notify(&entry, ran(&entry));
         assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+        rig.run_ms(1_200);
     }
     let now_ms = rig.venue_ms();
     assert!(error_ms(&mut rig) > 1_000 && !lets_a_cancel_in(&mut rig, now_ms, now_ms + 1_100, false));

@@ -319,7 +319,8 @@ async fn a_fast_host_puts_no_later_fill_in_the_snapshot_of_a_gateway_that_is_nea
     (0..8).for_each(|_| lock(&past).trade(0, 1));
     let follower =
         Private::Fills.start(account_of(&account), Height(1), START + 4..=START + 204).await.unwrap();
-    assert_eq!(follower.height, Height(3));
+    // The confirmation takes one tick of the clock, and a block is made in each.
+    assert_eq!(follower.height, Height(4));
 }
 
 #[tokio::test(start_paused = true)]
