@@ -219,6 +219,9 @@ impl Link {
         if !self.has_datagrams(now_us) {
             return 0;
         }
+        if self.channels.iter().flat_map(|it| &it.congestion).any(Congestion::is_yielding) {
+            copier.redundancy.note_full(now_us);
+        }
         let counts = self.channels.each_ref().map(|channel| channel.gauge.counts);
         let count = copier.redundancy.copies(now_us, self.peer, counts, gauge.queue, stream.backlog_bytes());
         copier.forced().unwrap_or(if self.tolerates_loss { count } else { 0 })

@@ -37,6 +37,9 @@ const BURST_LOSS: f64 = 0.004;
 /// node's own port if every link loses the second.
 const FULL_LINK_LOSS: f64 = 0.1;
 const FULL_PORT_LOSS: f64 = 0.025;
+/// Once its port or half of its links are that full, its copies may be why. So it sends none until they have not been for this long, and
+/// then forgets the packets that were lost.
+const AFTER_FULL_US: Micros = 5_000_000;
 /// A round trip that is so much longer than the link's recent shortest shows a queue.
 const QUEUE_US: Micros = 8_000;
 /// A delay that has not once fallen in two such spans is a longer route.
@@ -85,6 +88,10 @@ impl Link {
         self.lost / (self.sent + FEW_PACKETS)
     }
 
+    fn forget_losses(&mut self) {
+        (self.lost, self.lost_inward) = (0.0, 0.0);
+    }
+
     /// The part of a delay that its route does not explain.
     fn queue_us(&mut self, now_us: Micros, delay_us: Micros) -> Micros {
         let ([last_us, least_us], end_us) = &mut self.least_us;
@@ -123,11 +130,18 @@ pub struct Redundancy<Peer> {
     queued_until_us: Micros,
     /// Some link has lately lost a packet, and the node's port is not the cause.
     is_wanted: bool,
+    full_until_us: Option<Micros>,
 }
 
 impl<Peer> Default for Redundancy<Peer> {
     fn default() -> Self {
-        Self { links: BTreeMap::new(), reviewed_us: 0, queued_until_us: 0, is_wanted: false }
+        Self {
+            links: BTreeMap::new(),
+            reviewed_us: 0,
+            queued_until_us: 0,
+            is_wanted: false,
+            full_until_us: None,
+        }
     }
 }
 
@@ -169,6 +183,11 @@ impl<Peer: Ord> Redundancy<Peer> {
         1 + u8::from(loss > HEAVY_LOSS) + u8::from(bytes > BURST_BYTES && is_tcp_late)
     }
 
+    /// The node's port, or an uplink that it shares, has been found to be full.
+    pub fn note_full(&mut self, now_us: Micros) {
+        (self.full_until_us, self.is_wanted) = (Some(now_us + AFTER_FULL_US), false);
+    }
+
     pub fn forget(&mut self, peer: &Peer) {
         self.links.remove(peer);
     }
@@ -186,7 +205,14 @@ impl<Peer: Ord> Redundancy<Peer> {
         }
         let losses = self.links.values().filter(|link| link.sent > FEW_PACKETS).map(Link::loss);
         let is_port_full = losses.reduce(f64::min).is_some_and(|least| least > FULL_PORT_LOSS);
-        self.is_wanted = !is_port_full
+        let full_links = self.links.values().filter(|link| link.loss() > FULL_LINK_LOSS).count();
+        if is_port_full || 2 * full_links >= self.links.len().max(1) {
+            self.note_full(now_us);
+        }
+        if self.full_until_us.take_if(|until_us| now_us >= *until_us).is_some() {
+            self.links.values_mut().for_each(Link::forget_losses);
+        }
+        self.is_wanted = self.full_until_us.is_none()
             && self.links.values().any(|link| link.lost.max(link.lost_inward) > REMEMBERED_PACKETS);
     }
 }

@@ -49,8 +49,7 @@ fn copies_follow_the_loss_until_it_looks_like_a_full_link_or_port() {
 
 /// A limit on the rate drops packets only while there are copies (`journal/bugs/links/copies-keep-their-own-loss-going.md`).
 #[test]
-#[should_panic(expected = "they go on")]
-fn known_issue_copies_that_cause_their_own_loss_stop() {
+fn copies_that_cause_their_own_loss_stop() {
     let mut node = Node::default();
     let (mut copies, mut last_copy_ms) = (node.run(200, [10; 3]), 0);
     for ms in (0..50_000).step_by(10) {
