@@ -137,7 +137,8 @@ impl Watermarks {
     }
 
     pub fn due_us(&self) -> Option<Micros> {
-        self.waiting.front().map(|&(_, at_us)| at_us)
+        let is_unread = |at_us| self.read.is_some_and(|it| it.busy_us < at_us && at_us <= it.quiet_us);
+        self.waiting.front().map(|&(_, at_us)| at_us + if is_unread(at_us) { UNREAD_US } else { 0 })
     }
 }
 
