@@ -29,6 +29,10 @@ pub struct Load {
     /// How long a message that is admitted now would wait for the executors, and to be replicated.
     pub backlog_us: Micros,
     pub workers_us: Micros,
+    /// Heavy batches wait at their authors, for links or disks. Unlike a busy host's delays, that ends when less is admitted.
+    pub is_queued: bool,
+    /// Nothing has been committed for a while, which says nothing of what the links or disks carry.
+    pub is_stalled: bool,
     /// If this replica's workers have lately said.
     pub offers: Option<Offers>,
     /// The cost that the executors run. What the engine refuses counts at its list price.
@@ -97,8 +101,9 @@ impl CapacityFinder {
         self.carried.note_load(seconds(span_us), span_s, load.offers, done_per_s);
         let replication = Report {
             now_us,
-            span_s,
+            span_s: if load.is_stalled { 0.0 } else { span_s },
             backlog_us: load.workers_us,
+            is_queued: load.is_queued,
             // A link that has no queue says nothing of how much more it would carry.
             busy_part: None,
             work_per_s: (done_per_s, done_per_s),
@@ -108,7 +113,9 @@ impl CapacityFinder {
             is_in_doubt: self.carried.is_in_doubt(),
         };
         let executors = Report {
+            span_s,
             backlog_us: load.backlog_us,
+            is_queued: false,
             busy_part: Some(load.busy_part),
             // What ran beyond the capacity was refused, which may be next to no work.
             work_per_s: (done_per_s.min(load.committed_per_s.map_or(f64::MAX, f64::from)), done_per_s),

@@ -271,6 +271,21 @@ impl Admission {
         passes.then_some(admitted).ok_or(Throttle { rate_per_s: 1, retry_after_ms: 1_000, ration_per_s: 0 })
     }
 
+    /// The terms on which to throttle a heavy copy that has passed, and that its worker has no room for. There are none unless its holder
+    /// is over its share.
+    pub fn throttle_if_over(&mut self, now_us: Micros, offer: &Offer) -> Option<Throttle> {
+        let (forecast, class) = (&self.forecast, offer.class as usize);
+        let rows = self.holders[class].rows(offer.holder, offer.sender, &forecast.policy);
+        let outlook = &forecast.classes[class];
+        if !outlook.is_overloaded || !rows.holder.sending.is_suspect(now_us) {
+            return None;
+        }
+        let ration_per_s = ration_per_s(now_us, &rows, outlook);
+        self.throttled.note(now_us, offer.holder, offer.class, if offer.is_repeat { 0 } else { offer.cost });
+        let rate_per_s = (self.share_per_s(now_us, offer.holder, offer.class) as u32).max(1);
+        Some(Throttle { rate_per_s, retry_after_ms: (LEAST_RETRY_US / 1_000) as u32, ration_per_s })
+    }
+
     /// Counts copies that a gateway's [`Shedder`] refused, and returns the terms on which it should go on.
     pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) -> Ration {
         self.wake(now_us);

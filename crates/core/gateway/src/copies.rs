@@ -473,6 +473,7 @@ impl Copies {
         self.late_throttles.report(out);
         let lookups_at_us = self.send_lookups(cx, out);
         let repeats_at_us = self.queues.iter().filter_map(|queue| queue.repeat_at_us(repeat_us));
-        if more { Some(cx.now.mono_us) } else { repeats_at_us.chain(lookups_at_us).min() }
+        let rooms_at_us = self.queues.iter().filter_map(|queue| queue.room_at_us(cx.now.mono_us));
+        if more { Some(cx.now.mono_us) } else { repeats_at_us.chain(rooms_at_us).chain(lookups_at_us).min() }
     }
 }

@@ -11,16 +11,19 @@ use tidewater_types::{Class, Height, Micros, NodeId};
 use crate::hedges::Attempt;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::routes::Workers;
+use crate::waiting_room::WaitingRoom;
 
 const COPIES_PER_TURN: usize = 4096;
 /// Second copies of cancels that can go out at once: all that a worker holds, outside a burst.
 const SAVED_HEDGES: u32 = 1024;
 /// No two of the 64 shards share a serial, since a key moves from one to another when their number changes.
 const SERIALS_PER_SHARD: u32 = 1 << 26;
+const LOOK_FOR_ROOM_US: Micros = 1_000;
 const TELL_TIME_EVERY_US: Micros = 1_000_000;
 
 pub struct Dispatch {
     held: VecDeque<Ticket>,
+    waiting_room: WaitingRoom,
     shed: Vec<Shed>,
     /// The workers that wait for this gateway's watermarks, and the last that each was sent.
     marked: Vec<(NodeId, Option<Height>)>,
@@ -60,6 +63,7 @@ impl Dispatch {
         let (held, shed, marked, aside) = Default::default();
         Self {
             held,
+            waiting_room: WaitingRoom::default(),
             shed,
             marked,
             marked_us: None,
@@ -77,6 +81,7 @@ impl Dispatch {
 
     pub fn clear(&mut self) {
         self.held.clear();
+        self.waiting_room.clear();
     }
 
     #[inline]
@@ -114,7 +119,9 @@ impl Dispatch {
         if !shed.is_empty() {
             out.send(current, ToWorker::Shed(shed));
         }
-        let mut submissions = self.take(now_us, rank, workers, pending);
+        // The link to its home is taken to be wide, and a worker that is slow to read it is no cause to refuse anything.
+        let room_bytes = (rank > 0).then(|| out.queues().urgent(current).room_bytes());
+        let mut submissions = self.take(now_us, rank, room_bytes, workers, pending);
         self.hedge(now_us, workers, pending);
         let more = !self.held.is_empty();
         let is_repeat_due = self.repeat_at_us(repeat_us).is_some_and(|at_us| now_us >= at_us);
@@ -124,7 +131,7 @@ impl Dispatch {
         for (worker, last) in &mut self.marked {
             let mut copies = if *worker == current { mem::take(&mut submissions) } else { Vec::new() };
             copies.extend(self.aside.extract_if(.., |(to, _)| to == worker).map(|(_, copy)| copy));
-            let watermark = Some(last.filter(|_| more).unwrap_or(watermark));
+            let watermark = Some(last.filter(|_| more || !self.waiting_room.is_empty()).unwrap_or(watermark));
             if mem::replace(last, watermark) != watermark || !copies.is_empty() || is_repeat_due {
                 out.send(*worker, ToWorker::Submit { copies, watermark, sent_us: now_us });
             }
@@ -134,6 +141,11 @@ impl Dispatch {
             out.send(worker, ToWorker::Submit { copies, watermark: None, sent_us: now_us });
         }
         more
+    }
+
+    /// When to look for room on the link again.
+    pub fn room_at_us(&self, now_us: Micros) -> Option<Micros> {
+        (!self.waiting_room.is_empty() && self.marked_us.is_some()).then_some(now_us + LOOK_FOR_ROOM_US)
     }
 
     pub fn repeat_at_us(&self, repeat_us: Option<Micros>) -> Option<Micros> {
@@ -169,10 +181,17 @@ impl Dispatch {
         &mut self,
         now_us: Micros,
         rank: usize,
+        room_bytes: Option<u64>,
         workers: &mut Workers,
         pending: &mut Pending,
     ) -> Vec<Submission> {
-        let (count, current) = (self.held.len().min(COPIES_PER_TURN), workers.peers.node(rank));
+        let (mut count, current) = (self.held.len().min(COPIES_PER_TURN), workers.peers.node(rank));
+        if room_bytes.is_some() || !self.waiting_room.is_empty() {
+            let (room_bytes, new) = (room_bytes.unwrap_or(u64::MAX), self.held.drain(..count));
+            let leaving = self.waiting_room.exchange(now_us, room_bytes, new, COPIES_PER_TURN, pending);
+            count = leaving.len();
+            leaving.into_iter().rev().for_each(|ticket| self.held.push_front(ticket));
+        }
         let mut copies = Vec::with_capacity(count);
         for _ in 0..count {
             let ticket = self.held.pop_front().expect("they were counted");

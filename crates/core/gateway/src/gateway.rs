@@ -438,6 +438,7 @@ impl Gateway {
     fn ails(&self, now: Now) -> bool {
         self.venue.is_out(now)
             || self.is_slow()
+            || self.health_check.is_full(now.mono_us)
             || self.health_check.is_cut_off(now.mono_us, self.venue.patience_us)
     }
 

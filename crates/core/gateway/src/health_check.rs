@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId, UnixMillis};
 
+/// A worker that is full takes copies again each time that its queue has shortened a little.
+const FULL_US: Micros = 500_000;
+
 #[derive(Default)]
 pub struct HealthCheck {
     /// Since when each of these workers has said that its replica is out of touch with every quorum.
@@ -19,6 +22,7 @@ pub struct HealthCheck {
     ask_at_us: Micros,
     /// The workers that have stopped waiting for this gateway.
     slow_at: BTreeSet<NodeId>,
+    full_until_us: Micros,
 }
 
 impl HealthCheck {
@@ -43,6 +47,15 @@ impl HealthCheck {
 
     pub fn is_slow_at(&self, worker: NodeId) -> bool {
         self.slow_at.contains(&worker)
+    }
+
+    /// A worker has had no room for a copy that is within its share.
+    pub fn note_full(&mut self, now_us: Micros) {
+        self.full_until_us = now_us + FULL_US;
+    }
+
+    pub fn is_full(&self, now_us: Micros) -> bool {
+        now_us < self.full_until_us
     }
 
     pub fn link_down(&mut self, peer: NodeId) {

@@ -38,6 +38,7 @@ mod signatures;
 mod stall_report;
 mod tally;
 mod venue;
+mod waiting_room;
 mod watermarks;
 
 pub use gateway::Gateway;

@@ -303,7 +303,9 @@ impl Election {
     /// For a leader: the replica that should take over, if one has been better placed for a while.
     pub fn better_placed(&mut self, now_us: Micros, view: &View) -> Option<ReplicaId> {
         let own_us = u64::from(self.cost_us(now_us, view));
-        let margin_us = handover_margin_us(&view.timers);
+        // Leading is what fills narrow links, so any follower seems better placed.
+        let margin_us =
+            if view.narrowness.is_shared { HANDICAP_US / 2 } else { handover_margin_us(&view.timers) };
         let committed = view.chain.committed().id;
         let best = view
             .peers

@@ -27,7 +27,9 @@ use crate::commits::Commits;
 use crate::divergence::Divergence;
 use crate::election::Election;
 use crate::feed::Feed;
+use crate::heavy_lanes::HeavyLanes;
 use crate::leader::Leader;
+use crate::pace::Pace;
 use crate::peers::Heard;
 use crate::pruning::Pruning;
 use crate::read_index::{self, ReadIndex};
@@ -68,6 +70,8 @@ pub struct Primary {
     sealed_us: BTreeMap<Height, Micros>,
     stand_in: StandIn,
     timing: Timing,
+    pace: Pace,
+    heavy_lanes: HeavyLanes,
     read_index: ReadIndex,
     progress_due_us: Micros,
     /// As the workers were last told.
@@ -96,6 +100,7 @@ impl Primary {
         let halt = upgrading::check(chain.tip()).err();
         Ok(Self {
             capacity: CapacityFinder::new(layout.pace_us),
+            pace: Pace::new(me, &layout),
             view: View::new(me, incarnation, standing, layout, chain),
             role: Role::Following,
             election: Election::default(),
@@ -113,6 +118,7 @@ impl Primary {
             sealed_us: BTreeMap::new(),
             stand_in: StandIn::default(),
             timing: Timing::default(),
+            heavy_lanes: HeavyLanes::default(),
             read_index: ReadIndex::default(),
             progress_due_us: 0,
             is_cut_off: false,
@@ -167,6 +173,7 @@ impl Primary {
                     _ => {}
                 }
             }
+            (NodeId::Primary(replica), ToPrimary::Pace(pace_us)) => self.pace.hear(replica, pace_us),
             (NodeId::Primary(_), _) if self.view.forcing.is_held => {}
             (NodeId::Primary(asker), ToPrimary::NeedAnchors { after }) => {
                 let whole = !matches!(self.role, Role::Following) || asker == self.view.chain.term().leader;
@@ -483,6 +490,9 @@ impl Primary {
         if view.rules.required > Rules::UNPROVEN {
             out.multicast(self.workers(), ToWorker::Require(view.rules.required));
         }
+        if view.narrowness.pace_us > 0 {
+            out.multicast(self.workers(), ToWorker::Pace(view.narrowness.pace_us));
+        }
     }
 }
 
@@ -512,6 +522,7 @@ impl Machine for Primary {
                 self.view.peers.set_link(replica, up);
                 self.catch_up.note_link(replica);
                 self.speaker.start_afresh();
+                self.pace.note_link(replica, out);
             }
             NodeId::Worker(replica, shard) if replica == self.view.me => {
                 self.view.holdings.forget(shard);
@@ -531,7 +542,7 @@ impl Machine for Primary {
         if let Some(halt) = self.halt.take() {
             return Err(halt);
         }
-        self.view.pace_us = out.pace_us(self.view.timers.pace_us);
+        self.view.pace_us = out.pace_us(self.view.timers.pace_us).max(self.view.narrowness.pace_us);
         self.view.stalls.note_poll(now_us, self.view.timers.heartbeat_us);
         if !std::mem::replace(&mut self.dialled, true) {
             self.view.commits = Commits::new(now_us, &self.view.chain);
@@ -582,6 +593,9 @@ impl Machine for Primary {
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off || now_us >= self.progress_due_us
         {
             self.progress_due_us = now_us + self.view.timers.heartbeat_us;
+            let View { chain, rules, .. } = &self.view;
+            self.view.narrowness = self.pace.watch(now_us, chain.term().leader, rules.required, out);
+            self.view.heavy_backlog = self.heavy_lanes.follow(now_us, &self.view);
             self.prune(now_us);
             self.ask_for_older_anchors(now_us, out);
             self.election.note_holdings(now_us, &self.view);

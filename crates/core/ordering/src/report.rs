@@ -67,6 +67,7 @@ impl Primary {
         }
         status.add("clock_error_seconds", &[], self.clock.error_seconds());
         status.add("venue_time_seconds", &[], chain.committed().time as f64 / 1e3);
+        status.add("pace_seconds", &[], view.pace_us as f64 / 1e6);
         status.add("stall_seconds", &[], view.stalls.recent_us(now_us) as f64 / 1e6);
         status.add(
             "commit_idle_seconds",

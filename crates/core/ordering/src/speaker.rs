@@ -77,10 +77,13 @@ impl Primary {
         let news = self.news(now_us);
         let is_leader = self.view.chain.term().leader == self.view.me;
         let heartbeat_us = if is_leader { timers.heartbeat_us } else { timers.idle_heartbeat_us };
+        let heartbeat_us = heartbeat_us.max(self.view.narrowness.pace_us);
         let wait_us = match self.speaker.told {
             Some(told) if told == news && !self.speaker.has_receipts => heartbeat_us,
             // Receipts ride with the next vote or anchor, if one comes in time. So does a leader's own vote.
-            Some(told) if told == news || matches!(self.role, Role::Leading(_)) => timers.pace_us * 3 / 2,
+            Some(told) if told == news || matches!(self.role, Role::Leading(_)) => {
+                (timers.pace_us.max(self.view.narrowness.pace_us) * 3 / 2).min(heartbeat_us)
+            }
             _ => 0,
         };
         let due_us = self.speaker.last.round + wait_us;

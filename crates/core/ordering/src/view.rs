@@ -13,11 +13,13 @@ use tidewater_types::{Incarnation, Micros, ReplicaId};
 use crate::chain::Chain;
 use crate::commits::{Commits, SLACK_US, round_trip_us};
 use crate::forcing::Forcing;
+use crate::heavy_lanes::HeavyBacklog;
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::load::Load;
 use crate::losses::Losses;
 use crate::outage::Outage;
+use crate::pace::Narrowness;
 use crate::peers::Peers;
 use crate::stalls::Stalls;
 use crate::stuck::StuckWorkers;
@@ -43,8 +45,9 @@ pub struct View {
     /// it owes nothing to commits, and so is put right without one.
     pub slow_round_trip_us: Option<Micros>,
     pub timers: Timers,
-    /// What its host affords just now. It may be less than the timers' pace.
+    /// What its host and the links afford just now. It may be less than the timers' pace, or more.
     pub pace_us: Micros,
+    pub(crate) narrowness: Narrowness,
     /// A longer gap between blocks is an outage, if it is also over a second. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
     /// The operator has said that no shorter one is.
@@ -72,6 +75,7 @@ pub struct View {
     pub holdings: Holdings,
     pub rules: OwnRules,
     pub(crate) load: Load,
+    pub(crate) heavy_backlog: HeavyBacklog,
 }
 
 impl View {
@@ -95,6 +99,7 @@ impl View {
             slow_round_trip_us: None,
             timers,
             pace_us: timers.pace_us,
+            narrowness: Narrowness::default(),
             outage_us: timers.stall_us(),
             least_outage_us: 0,
             outage: Outage::default(),
@@ -110,6 +115,7 @@ impl View {
             holdings: Holdings::new(layout.shards),
             rules: OwnRules::default(),
             load: Load::new(layout.shards),
+            heavy_backlog: HeavyBacklog::default(),
             history: History::default(),
             forcing: Forcing::default(),
             unheld: None,
@@ -200,7 +206,10 @@ impl View {
         self.outage_us = Timers::new(self.layout.pace_us, shared_us).stall_us().max(self.least_outage_us);
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
-        self.timers = self.commits.timers(&self.layout, votes_us, syncs_us).with_slow_links(slow_us);
+        self.timers = self
+            .commits
+            .timers(&self.layout, votes_us, syncs_us)
+            .with_slow_links(slow_us.max(self.narrowness.lumps_us));
         self.unheeded_syncs_us = if self.waits_for_disks { 0 } else { syncs_us };
         if self.waits_for_disks {
             self.timers = self.timers.with_syncs(syncs_us);
@@ -209,9 +218,10 @@ impl View {
     }
 
     /// Whether batches are proposed before they are certified. That saves a round trip. But votes go in order, so
-    /// each then waits for a worker's sync before its own, and where disks are what is slow, seals would too.
+    /// each then waits for a worker's sync before its own, and where disks are what is slow, seals would too. On narrow links
+    /// every vote would wait for the slowest batch.
     pub fn overlaps(&self) -> bool {
-        !self.is_strict && !self.waits_for_disks
+        !self.is_strict && !self.waits_for_disks && self.narrowness.pace_us == 0
     }
 
     /// Whether the leader writes an anchor only to seal a block. A sync waits for the one under way, so other anchors

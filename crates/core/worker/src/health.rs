@@ -11,6 +11,11 @@ use crate::author::Author;
 const GIVE_UP_US: Micros = 1_000_000;
 const MAX_WAITING_BYTES: usize = 64 << 20;
 
+/// Whether a lane will soon hold so much that its worker takes nothing from anybody.
+pub fn is_nearly_too_long(author: &Author) -> bool {
+    author.waiting_bytes() > MAX_WAITING_BYTES / 4 * 3
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     Healthy,
@@ -28,11 +33,18 @@ pub struct Health {
     stalled_us: Micros,
     /// When the cancel lane's oldest waiting batch was cut, and since when it has been the oldest.
     oldest: (Option<Micros>, Micros),
+    backlog_us: Micros,
 }
 
 impl Health {
     pub fn new(timers: &Timers) -> Self {
-        Self { lag_limit_us: timers.lagging_us, commit_us: None, stalled_us: 0, oldest: (None, 0) }
+        Self {
+            lag_limit_us: timers.lagging_us,
+            commit_us: None,
+            stalled_us: 0,
+            oldest: (None, 0),
+            backlog_us: 0,
+        }
     }
 
     pub fn record(&mut self, now_us: Micros, progress: &Progress, timers: &Timers) {
@@ -55,13 +67,16 @@ impl Health {
     }
 
     /// How much longer that is than slow links and disks explain: the queue for replication. A lane that stands
-    /// still lacks a quorum, which admitting less would not cure.
+    /// still may lack a quorum, which admitting less would not cure, so its backlog stays as it was.
     pub fn backlog_us(&mut self, now_us: Micros, oldest_us: Option<Micros>) -> Micros {
         if self.oldest.0 != oldest_us {
             self.oldest = (oldest_us, now_us);
         }
         let is_moving = now_us < self.oldest.1 + self.lag_limit_us;
-        if is_moving { self.waited_us(now_us, oldest_us).saturating_sub(self.lag_limit_us) } else { 0 }
+        if is_moving || oldest_us.is_none() {
+            self.backlog_us = self.waited_us(now_us, oldest_us).saturating_sub(self.lag_limit_us);
+        }
+        self.backlog_us
     }
 
     pub fn condition(&self, now_us: Micros, open: bool, authors: &[Author]) -> Condition {
@@ -106,6 +121,17 @@ mod tests {
             health.backlog_us(now_us, Some(oldest_us(now_us)))
         };
         (0..=1_000_000).step_by(2_000).map(backlog_us).max().unwrap()
+    }
+
+    #[test]
+    fn a_lane_that_falls_behind_and_then_stands_still_keeps_its_backlog() {
+        let mut health = Health::new(&Timers::new(2_000, 10_000));
+        let backlog_us = |now_us: Micros| {
+            health.commit_us = Some(now_us);
+            health.backlog_us(now_us, Some(now_us.min(600_000) / 2))
+        };
+        let backlogs_us = Vec::from_iter((0..=2_000_000).step_by(2_000).map(backlog_us));
+        assert_eq!(backlogs_us.last(), Some(&298_000));
     }
 
     #[test]

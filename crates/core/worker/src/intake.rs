@@ -34,6 +34,8 @@ pub struct Intake {
     pub arrivals: Arrivals,
     /// Of the heavy lane's next batch.
     pub contents: Contents,
+    /// A heavy copy would wait too long at this worker.
+    pub is_full: bool,
     pub unindexed: Unindexed,
     filter: DuplicateFilter,
     replica: ReplicaId,
@@ -56,6 +58,7 @@ impl Intake {
             arrivals: Arrivals::default(),
             filter: DuplicateFilter::new(incarnation.0),
             contents: Contents::default(),
+            is_full: false,
             unindexed: Unindexed::new(),
             replica,
             duplicates: 0,
@@ -133,6 +136,11 @@ impl Intake {
                 Err(throttle) => return Err(Decline::Throttled(offer.class, throttle)),
             };
             if admitted == Admitted::Heavy {
+                // One that is insisted on may be all that is left of a dead worker's, and a pull removes stale quotes.
+                if self.is_full && !copy.insist && !offer.is_pull {
+                    let throttle = self.admission.throttle_if_over(now_us, &offer);
+                    return Err(throttle.map_or(Decline::Full, |it| Decline::Throttled(class, it)));
+                }
                 kind = LaneKind::Heavy;
                 self.contents.add(group);
                 Routed::rewrite(&mut self.scratch, Attempt { is_heavy: true, ..attempt });

@@ -20,7 +20,7 @@ use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, Re
 
 use crate::batch_store::BatchStore;
 use crate::fetches::{Fetch, Fetches};
-use crate::health::{Condition, Health};
+use crate::health::{Condition, Health, is_nearly_too_long};
 use crate::heavy_queue::{HeavyQueue, Links};
 use crate::intake::Intake;
 use crate::missing_batches::MissingBatches;
@@ -31,6 +31,8 @@ use crate::settings::Settings;
 const HEARTBEAT_US: Micros = 10_000;
 /// The longest that a peer pauses between two dials.
 const LINKING_US: Micros = 200_000;
+/// Narrow links drop packets, so a batch that is this late is most likely still on its way.
+const NARROW_SLACK_US: Micros = 100_000;
 
 pub struct Worker {
     replica: ReplicaId,
@@ -84,8 +86,10 @@ pub struct Worker {
     /// Whether its replica is cut off, as they have been told too.
     is_cut_off: bool,
     is_draining: bool,
-    /// Every peer can read [`ToWorker::Contents`].
-    lists_contents: bool,
+    /// Every node knows these, and can read their messages.
+    rules: Rules,
+    /// The pace that narrow links allow, or 0.
+    slow_pace_us: Micros,
     /// Whether its shard has had holders since it started. `None` until its primary has spoken.
     has_had_holders: Option<bool>,
     linked_peers: BTreeSet<ReplicaId>,
@@ -142,7 +146,8 @@ impl Worker {
             health_told: None,
             is_cut_off: false,
             is_draining: false,
-            lists_contents: false,
+            rules: Rules::CURRENT,
+            slow_pace_us: 0,
             has_had_holders: None,
             linked_peers: BTreeSet::new(),
             dialled: false,
@@ -276,6 +281,7 @@ impl Worker {
                 }
                 let (reached, committed_time) = (progress.reached, progress.time);
                 let knows_the_time = progress.active && !progress.cut_off;
+                let are_links_narrow = std::mem::take(&mut self.slow_pace_us) > 0;
                 self.follow(now_us, *progress)?;
                 if !self.is_cut_off
                     && self.intake.arrivals.is_new_start(reached, committed_time, &self.timers)
@@ -289,13 +295,15 @@ impl Worker {
                     self.intake.arrivals.tell_clock(now_us, reached, committed_time, &self.timers, out);
                 }
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
+                let slow_us = slow_us.max(if are_links_narrow { NARROW_SLACK_US } else { 0 });
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
             (NodeId::Primary(_), ToWorker::Require(rules)) => {
-                self.lists_contents |= rules >= Rules::V6;
+                self.rules = self.rules.max(rules);
                 out.require(rules)
             }
+            (NodeId::Primary(_), ToWorker::Pace(pace_us)) => self.slow_pace_us = pace_us,
             (NodeId::Primary(_), ToWorker::Returned(batch)) => {
                 self.receive(now_us, &PackedBatch::of(&batch), 0, false)?
             }
@@ -473,7 +481,7 @@ impl Worker {
                 let (packed, list_price) = author.cut(now_us, since, self.batches_watermark);
                 self.intake.timing.cut(now_us, packed.0.lane.kind, packed.0.tip.seq);
                 if kind == LaneKind::Heavy as usize {
-                    if let Some(groups) = self.intake.contents.take().filter(|_| self.lists_contents) {
+                    if let Some(groups) = self.intake.contents.take().filter(|_| self.rules >= Rules::V6) {
                         let (lane, seq) = (packed.0.lane, packed.0.tip.seq);
                         out.multicast(self.peers(), ToWorker::Contents { lane, seq, groups });
                     }
@@ -483,7 +491,7 @@ impl Worker {
                     self.send_batch(packed, list_price, out)?;
                 }
                 if round {
-                    self.cut_due_us = now_us + out.pace_us(self.timers.pace_us);
+                    self.cut_due_us = now_us + out.pace_us(self.timers.pace_us).max(self.slow_pace_us);
                 }
                 // Usage rides in the same packets.
                 if now_us >= self.usage_due_us {
@@ -561,7 +569,7 @@ impl Worker {
         if !self.intake.authors.iter().all(|author| author.is_empty()) {
             return;
         }
-        self.usage_due_us = now_us + self.timers.pace_us;
+        self.usage_due_us = now_us + self.timers.pace_us.max(self.slow_pace_us);
         if let Some(usage) = self.intake.admission.take_usage(now_us) {
             out.multicast(self.peers(), ToWorker::Usage(usage));
         }
@@ -575,13 +583,15 @@ impl Worker {
         self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
         self.intake.admission.set_holding(self.heavy_queue.has_lately_held(now_us));
         let are_narrow = self.narrow_links.watch(now_us, &self.links(out), self.timers.round_trip_us);
-        self.intake.admission.set_links_narrow(are_narrow);
+        self.intake.admission.set_links_narrow(are_narrow || self.slow_pace_us > 0);
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
         // On a busy host the light lane is late at any load, so its wait counts only where the links or the disk show a queue.
         let is_queued = are_narrow || self.sync_us > self.timers.lagging_us / 2;
         let light_us = self.health.backlog_us(now_us, oldest_us) * Micros::from(is_queued);
-        let heavy_us = self.heavy_queue.backlog_us(now_us, &self.timers);
-        let backlog_us = self.lateness.backlog_us().max(light_us).max(heavy_us);
+        let heavy = self.heavy_queue.backlog(now_us, &self.timers);
+        let is_full = heavy.is_full || is_nearly_too_long(&self.intake.authors[LaneKind::Heavy as usize]);
+        self.intake.is_full = is_full && self.rules >= Rules::V7;
+        let backlog_us = self.lateness.backlog_us().max(light_us).max(heavy.wait_us);
         let load @ (backlog_ms, is_throttling) =
             ((backlog_us / 1_000).try_into().unwrap_or(u16::MAX), self.intake.admission.is_limiting());
         if std::mem::replace(&mut self.load_told, load) != load {

@@ -19,6 +19,25 @@ const ETHERNET_PACKET_BYTES: u64 = 1_448;
 pub const RETRANSMISSION_US: Micros = 30_000;
 /// The same for an acknowledgement that is put off.
 pub const LONGEST_ACK_DELAY_US: Micros = 20_000;
+/// So many packets may be waiting only for that.
+const DELAYED_PACKETS: u64 = 2;
+
+/// A byte that has yet to be acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Timed {
+    byte: u64,
+    /// The first reading that showed it, and the last.
+    since_us: Micros,
+    seen_us: Micros,
+    /// The connection's longest stall meanwhile.
+    stalled_us: Micros,
+}
+
+impl Timed {
+    fn moving_us(self) -> Micros {
+        (self.seen_us - self.since_us).saturating_sub(self.stalled_us)
+    }
+}
 
 /// One direction of one connection, as its sender last saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +53,9 @@ pub struct SendQueue {
     pub delay_us: Micros,
     /// The total, which wraps.
     pub sent_packets: u32,
+    /// How long the last byte that was timed took, at least.
+    took_us: Micros,
+    timed: Option<Timed>,
     /// When it was last seen to have delivered something.
     delivered_us: Micros,
     /// The total that had been acknowledged, and when that was read.
@@ -50,6 +72,8 @@ impl Default for SendQueue {
             stalled_us: 0,
             delay_us: 0,
             sent_packets: 0,
+            took_us: 0,
+            timed: None,
             delivered_us: 0,
             acked: (0, 0),
         }
@@ -63,6 +87,31 @@ impl SendQueue {
         let stalled_us = if stands { self.stalled_us + (now_us - self.acked.1) } else { 0 };
         let delivered_us = if acked_bytes == self.acked.0 { self.delivered_us } else { now_us };
         *self = Self { bytes, window_bytes, stalled_us, delivered_us, acked: (acked_bytes, now_us), ..*self };
+    }
+
+    /// Call it after each reading, with the total that has been written. It times one byte after another.
+    pub fn time(&mut self, written_bytes: u64) {
+        let (acked_bytes, now_us) = self.acked;
+        if let Some(timed) = self.timed.take_if(|it| it.byte <= acked_bytes) {
+            self.took_us = timed.moving_us();
+        }
+        if written_bytes <= acked_bytes {
+            self.took_us = 0;
+            return;
+        }
+        let first = Timed { byte: written_bytes, since_us: now_us, seen_us: now_us, stalled_us: 0 };
+        let timed = self.timed.get_or_insert(first);
+        (timed.seen_us, timed.stalled_us) = (now_us, timed.stalled_us.max(self.stalled_us));
+    }
+
+    /// How long bytes take to be acknowledged, if it is given more than it carries, and otherwise 0. They then wait in the socket, or to
+    /// be sent again, for longer than one lost packet explains. `route_us` is the round trip that the cluster file gives.
+    ///
+    /// A longer route or a busy host does not look so, since TCP's own round trip includes those. Nor does a cut or a pause.
+    pub fn overrun_us(&self, route_us: Micros) -> Micros {
+        let took_us = self.took_us.max(self.timed.map_or(0, Timed::moving_us));
+        let is_overrun = took_us > 2 * (route_us + self.delay_us) + LONGEST_ACK_DELAY_US;
+        if is_overrun && self.bytes > DELAYED_PACKETS * ETHERNET_PACKET_BYTES { took_us } else { 0 }
     }
 
     /// How many full packets it holds.
@@ -145,5 +194,28 @@ mod tests {
             queue.stalled_us
         });
         assert_eq!(Vec::from_iter(stalls_us), [0, 0, 0, 10, 20, 0, 10, 0]);
+    }
+
+    /// 10 KB are written each 10 ms. Given the time, `acked` says how many such writes have been acknowledged.
+    fn is_ever_overrun(readings_ms: impl Iterator<Item = u64>, acked: impl Fn(u64) -> u64) -> bool {
+        let mut queue = SendQueue::default();
+        readings_ms.map(|ms| (ms, 10_000 * (ms / 10 + 1), 10_000 * acked(ms))).any(|(ms, written, acked)| {
+            queue.measure(1_000 * ms, written - acked, acked, 1 << 20);
+            queue.time(written);
+            queue.overrun_us(20_000) > 0
+        })
+    }
+
+    #[test]
+    fn a_link_that_falls_behind_is_overrun_and_one_that_is_cut_or_unread_is_not() {
+        let (readings_ms, prompt) = (|| (0..2_000).step_by(10), |ms: u64| ms.saturating_sub(20) / 10);
+        assert!(is_ever_overrun(readings_ms(), |ms| prompt(ms) * 4 / 5));
+        assert!(!is_ever_overrun(readings_ms(), prompt));
+        assert!(!is_ever_overrun(readings_ms(), |ms| prompt(if (500..1_500).contains(&ms) {
+            500
+        } else {
+            ms
+        })));
+        assert!(!is_ever_overrun(readings_ms().filter(|ms| !(500..1_500).contains(ms)), prompt));
     }
 }

@@ -40,6 +40,7 @@ impl Gauge {
             let unsent_bytes = stream.backlog_bytes() as u64 + u64::from(info.tcpi_notsent_bytes);
             let bytes = unsent_bytes + in_packets(info.tcpi_unacked.min(info.tcpi_snd_cwnd));
             self.queue.measure(now_us, bytes, info.tcpi_bytes_acked, in_packets(info.tcpi_snd_cwnd));
+            self.queue.time(info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans) + unsent_bytes);
             self.queue.delay_us = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into();
             self.queue.packet_bytes = in_packets(1).max(1);
             self.written_bytes = 0;

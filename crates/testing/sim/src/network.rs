@@ -234,6 +234,7 @@ impl Network {
         let Path { queues, connections, .. } = self.path(from, to);
         for ((queue, connection), carried) in queues.iter_mut().zip(connections).zip(carried) {
             queue.measure(now_us, carried.queued_bytes(), carried.acked_bytes, connection.window_bytes());
+            queue.time(carried.written_bytes);
             queue.delay_us = connection.delay_us;
             queue.sent_packets = connection.counts.sent_packets;
         }

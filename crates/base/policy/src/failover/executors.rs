@@ -50,6 +50,7 @@ pub struct Executors {
     most_patience_us: Micros,
     /// So much of a usual lag is held against nobody.
     harmless_us: Micros,
+    queued_us: Micros,
 }
 
 impl Standing {
@@ -81,6 +82,7 @@ impl Executors {
             patience_us,
             most_patience_us: Micros::MAX,
             harmless_us: 0,
+            queued_us: 0,
         }
     }
 
@@ -92,6 +94,12 @@ impl Executors {
     /// For a group that many share. They all see the same lags, and would move together.
     pub fn tolerating(self, harmless_us: Micros) -> Self {
         Self { harmless_us, ..self }
+    }
+
+    /// While batches wait for full links, each executor gets them at its own time, and a move would only add to those links' load.
+    /// So blocks may then come this much later. One that has frozen is left as soon as ever, since it answers no probe.
+    pub fn allow_for_queues(&mut self, queued_us: Micros) {
+        self.queued_us = queued_us;
     }
 
     pub fn current(&self) -> Option<NodeId> {
@@ -242,11 +250,14 @@ impl Executors {
             // A leader that is cut off may have one block more than the rest, and is no better for it.
             let is_left_behind = self.race.lag_us(now_us + 1, Height(standing.height.0 + 1)) > 0;
             let lag_us = if is_left_behind { self.race.lag_us(now_us, standing.height) } else { 0 };
-            let behind_us = lag_us.max(outrun_us);
+            let behind_us = lag_us.saturating_sub(self.queued_us).max(outrun_us);
             standing.stalled = fit
                 && (standing.stands_still
                     || behind_us >= self.patience_us.max(self.most_patience_us.min(2 * best_us)));
-            let outdone = outdoes(best_us, standing.lag.usual_us().saturating_sub(self.harmless_us));
+            let outdone = outdoes(
+                best_us,
+                standing.lag.usual_us().saturating_sub(self.harmless_us.max(self.queued_us)),
+            );
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
             if standing.stalled {
                 self.peers.bar(now_us, rank, "it has fallen behind another");

@@ -27,6 +27,9 @@ const REST_DRAIN_S: f64 = 0.2;
 const LATER_DRAIN_S: f64 = 0.4;
 /// The speed is a mean over about this time.
 const MEMORY_S: f64 = 0.5;
+/// A stage that has caught up, and runs so many times faster than that, was only slow for a while. That is forgotten over this time.
+const FASTER: f64 = 1.25;
+const SLOWED_MEMORY_S: f64 = 0.04;
 /// After `t` seconds with no backlog, the logarithm of the speed that is tried rises by this times `t` a second.
 const PROBE_PER_S2: f64 = 0.1;
 /// The same for `t³`, where nothing shows how busy the stage is and nothing at all has waited. It stays near what was measured
@@ -40,6 +43,13 @@ const UNUSED_S: f64 = 1.0;
 /// reach quiet holders without curing it. So the limit falls further only as the backlog grows past `SEVERE_S`.
 const MODEST_PER_S: f64 = 100_000.0;
 const SEVERE_S: f64 = 0.5;
+/// A queue for links or disks does go when less is admitted, at any rate. So once one is this long the stage is *narrow*, and has no
+/// such floor while its limit lasts.
+const NARROW_S: f64 = 0.25;
+/// Links may be widened many times over at once, so their probe finds ten times the speed within two seconds. Sockets hide a queue
+/// at first, so what is offered must then fit for this long before the limit is lifted.
+const NARROW_PROBE_PER_S4: f64 = 1.0;
+const FITTED_S: f64 = 0.5;
 
 /// What is known of a stage at one step.
 #[derive(Clone, Copy)]
@@ -47,6 +57,8 @@ pub struct Report {
     pub now_us: Micros,
     pub span_s: f64,
     pub backlog_us: Micros,
+    /// The backlog is known to be a queue, and not the delays of a busy host.
+    pub is_queued: bool,
     /// With none, the stage is known to be busy only while it has a backlog.
     pub busy_part: Option<f64>,
     /// The least and the most that its work is worth, in admitted cost.
@@ -70,6 +82,8 @@ pub struct Stage {
     /// How long nothing at all has waited.
     empty_s: f64,
     unused_s: f64,
+    /// How long all that is offered has fitted under the limit.
+    fitted_s: f64,
     /// How long the load has been usual, with a short backlog.
     usual_s: f64,
     speed_per_s: f64,
@@ -80,6 +94,7 @@ pub struct Stage {
     is_limiting: bool,
     limited_s: f64,
     is_swamped: bool,
+    is_narrow: bool,
 }
 
 impl Stage {
@@ -93,6 +108,7 @@ impl Stage {
             clear_s: 0.0,
             empty_s: 0.0,
             unused_s: 0.0,
+            fitted_s: 0.0,
             usual_s: 0.0,
             speed_per_s: 0.0,
             busy_s: 0.0,
@@ -100,6 +116,7 @@ impl Stage {
             is_limiting: false,
             limited_s: 0.0,
             is_swamped: false,
+            is_narrow: false,
         }
     }
 
@@ -153,21 +170,25 @@ impl Stage {
         let may_carry = |usual_per_s| !report.is_in_doubt || self.speed_per_s >= usual_per_s;
         let is_usual = excess_s <= LEAST_S && report.usual_per_s.is_some_and(may_carry);
         self.usual_s = if is_usual { self.usual_s + span_s } else { 0.0 };
-        let is_over = self.clear_s >= PATIENCE_S && !report.is_throttling
+        self.fitted_s = if report.is_throttling || is_behind { 0.0 } else { self.fitted_s + span_s };
+        let has_fitted = self.clear_s >= PATIENCE_S && !report.is_throttling;
+        let is_over = has_fitted && (!self.is_narrow || self.fitted_s >= FITTED_S)
             || self.usual_s >= PATIENCE_S
             || self.unused_s >= UNUSED_S;
         self.is_limiting &= !is_over;
         self.is_limiting |= self.onset.is_due(report, excess_s, self.behind_s);
         self.limited_s = if self.is_limiting { self.limited_s + span_s } else { 0.0 };
+        self.is_narrow = self.is_limiting && (self.is_narrow || report.is_queued && backlog_s > NARROW_S);
         if !self.is_limiting {
             return None;
         }
         if is_used {
+            let probe_per_s4 = if self.is_narrow { NARROW_PROBE_PER_S4 } else { BLIND_PROBE_PER_S4 };
             let blind_per_s =
-                if report.busy_part.is_none() { BLIND_PROBE_PER_S4 * self.empty_s.powi(3) } else { 0.0 };
+                if report.busy_part.is_none() { probe_per_s4 * self.empty_s.powi(3) } else { 0.0 };
             self.tried_per_s *= 1.0 + blind_per_s.max(PROBE_PER_S2 * self.clear_s) * span_s;
         }
-        let severity = (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
+        let severity = if self.is_narrow { 10.0 } else { backlog_s / SEVERE_S }.clamp(1.0, 10.0).powi(2);
         self.speed_per_s = self.speed_per_s.max(MODEST_PER_S / severity);
         // A stage that is slow for other reasons has a backlog at any rate, and delivers only what is admitted. Each cut would then
         // lower its speed, and call for the next. So a usual load is cut only once, unless a severe backlog outlasts that cut.
@@ -192,7 +213,10 @@ impl Stage {
             self.speed_per_s = self.speed_per_s.max(least);
         }
         let busy_part = busy_part.unwrap_or(is_behind.into());
-        self.busy_s = self.busy_s * (-span_s / MEMORY_S).exp() + busy_part * span_s;
+        let is_faster = busy_part > 0.0 && least > FASTER * self.speed_per_s * busy_part;
+        let was_slowed = self.is_limiting && self.backlog_s < LEAST_S && is_faster;
+        let memory_s = if was_slowed { SLOWED_MEMORY_S } else { MEMORY_S };
+        self.busy_s = self.busy_s * (-span_s / memory_s).exp() + busy_part * span_s;
         if busy_part * span_s > 0.0 {
             // A stage works in larger lots as it gets busier, so only a backlog shows that a limit is too high.
             let most = if self.is_limiting && !is_behind { f64::MAX } else { most / busy_part };

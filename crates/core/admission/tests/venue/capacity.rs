@@ -101,6 +101,8 @@ impl Venue {
             let load = tidewater_admission::Load {
                 backlog_us,
                 workers_us,
+                is_queued: false,
+                is_stalled: false,
                 offers,
                 done_per_s,
                 busy_part,
@@ -274,6 +276,8 @@ fn step(finder: &mut CapacityFinder, span_ms: Range<u64>, load: tidewater_admiss
 const THROTTLING: tidewater_admission::Load = tidewater_admission::Load {
     backlog_us: 0,
     workers_us: 0,
+    is_queued: false,
+    is_stalled: false,
     offers: None,
     done_per_s: 500_000,
     busy_part: 1.0,
@@ -415,6 +419,8 @@ fn a_backlog_that_no_cut_shortens_gets_one_cut_and_is_then_forgotten() {
         let load = tidewater_admission::Load {
             backlog_us: 0,
             workers_us: if (5_000..13_000).contains(&ms) { 275_000 } else { 0 },
+            is_queued: false,
+            is_stalled: false,
             offers: Some(Offers { per_s: 800_000, crowd: 0 }),
             done_per_s,
             busy_part: f64::from(done_per_s) / 1e6,
@@ -444,6 +450,8 @@ fn a_cut_stops_short_of_a_crowd_that_it_could_not_refuse() {
         let load = tidewater_admission::Load {
             backlog_us: (backlog_s * 1e6) as u64,
             workers_us: 0,
+            is_queued: false,
+            is_stalled: false,
             offers: Some(Offers { per_s: 800_000, crowd: 62_000 + (ms % 400 * 130) as u32 }),
             done_per_s: if is_stalled { 0 } else { (admitted_per_s * busy_part / work) as u32 },
             busy_part,
@@ -452,6 +460,83 @@ fn a_cut_stops_short_of_a_crowd_that_it_could_not_refuse() {
         };
         committed_per_s = finder.step(1_000 * ms, load);
         assert!(ms < 11_000 || committed_per_s.is_none(), "{committed_per_s:?} a second after {ms} ms");
+    }
+}
+
+/// `workloads/peak-hour.toml` as it begins, when no load is usual yet. The figures are averaged and late, as a primary's are.
+#[test]
+fn the_figure_passes_the_load_soon_after_executors_that_were_slow_have_caught_up() {
+    const OFFERED_PER_S: f64 = 1_000_000.0;
+    for (slow_per_s, slow_ms) in [(200_000.0, 500), (500_000.0, 1_000), (50_000.0, 400)] {
+        let (mut finder, mut figures) = (CapacityFinder::new(PACE_US), VecDeque::from([None; 60]));
+        let (mut queued, mut done_per_s, mut busy_part, mut held_ms, mut refused) = (0.0, 0.0, 0.0, 0, 0.0);
+        for ms in 0..5_000 {
+            let committed_per_s = figures.pop_front().unwrap();
+            let speed_per_s = if ms < slow_ms { slow_per_s } else { 1_800_000.0 };
+            let admitted_per_s = f64::from(committed_per_s.unwrap_or(u32::MAX)).min(OFFERED_PER_S);
+            queued += admitted_per_s / 1e3;
+            let ran = f64::min(queued, speed_per_s / 1e3);
+            queued -= ran;
+            done_per_s += (1e3 * ran - done_per_s) / 80.0;
+            busy_part += (1e3 * ran / speed_per_s - busy_part) / 80.0;
+            let is_throttling = admitted_per_s < OFFERED_PER_S;
+            held_ms += u32::from(is_throttling && queued == 0.0);
+            refused += (OFFERED_PER_S - admitted_per_s) / 1e3;
+            let load = tidewater_admission::Load {
+                backlog_us: (1e6 * queued / speed_per_s) as u64,
+                done_per_s: done_per_s as u32,
+                busy_part,
+                committed_per_s,
+                is_throttling,
+                ..THROTTLING
+            };
+            figures.push_back(finder.step(1_000 * ms, load));
+        }
+        assert!(refused > 0.0 && held_ms < 400, "it throttled for {held_ms} ms with no backlog");
+    }
+}
+
+/// The figure at each millisecond, for links that carry `carried_per_s` of 40,000 a second. No commit comes during `stall_ms`.
+fn figures_of_narrow_links(stall_ms: Range<u64>, carried_per_s: impl Fn(u64) -> f64) -> Vec<u32> {
+    let (mut finder, mut figure, mut queued) = (CapacityFinder::new(PACE_US), None, 0.0);
+    Vec::from_iter((0..12_000).map(|ms| {
+        let (admitted_per_s, is_stalled) = (figure.unwrap_or(u32::MAX).min(40_000), stall_ms.contains(&ms));
+        let mut ran = 0.0;
+        if !is_stalled {
+            // The workers' doors keep the rest out.
+            queued = f64::min(queued + f64::from(admitted_per_s) / 1e3, carried_per_s(ms));
+            ran = queued.min(carried_per_s(ms) / 1e3);
+            queued -= ran;
+        }
+        let load = tidewater_admission::Load {
+            workers_us: (1e6 * queued / carried_per_s(ms)) as u64,
+            is_queued: queued > 0.0,
+            is_stalled,
+            done_per_s: (1e3 * ran) as u32,
+            busy_part: ran / 1e3,
+            committed_per_s: figure,
+            is_throttling: admitted_per_s < 40_000,
+            ..THROTTLING
+        };
+        figure = finder.step(1_000 * ms, load);
+        figure.unwrap_or(u32::MAX)
+    }))
+}
+
+#[test]
+fn the_figure_follows_links_that_carry_little_and_finds_ten_times_as_much_within_two_seconds() {
+    let figures = figures_of_narrow_links(0..0, |ms| if ms < 8_000 { 4_000.0 } else { 100_000.0 });
+    let (least, most) = (figures[3_000..8_000].iter().min(), figures[1_000..8_000].iter().max());
+    assert!(least >= Some(&3_000) && most <= Some(&6_000), "from {least:?} to {most:?}");
+    assert!(figures[10_000] >= 40_000, "{}", figures[10_000]);
+}
+
+#[test]
+fn a_time_with_no_commits_neither_lowers_the_speed_of_narrow_links_nor_lifts_their_limit() {
+    for begin_ms in [600, 4_000] {
+        let figures = figures_of_narrow_links(begin_ms..begin_ms + 3_000, |_| 10_000.0);
+        let (before, after) = (figures[begin_ms as usize - 1], figures[begin_ms as usize + 2_999]);
+        assert!(before < 15_000 && before.abs_diff(after) < 100, "{before} became {after}");
     }
 }
 

@@ -46,7 +46,8 @@ impl Copies {
             // Blocks and heartbeats still come when only what this gateway sends is being lost. A slow
             // executor is another matter, so this counts only once it has run the commits of that time.
             let uncommitted = matches!(copy.stage, Stage::Held | Stage::Sent(_) | Stage::Parked);
-            let passed_over = uncommitted && cx.venue.committed_time() > copy.arrived_time;
+            let is_in_line = cx.routes.workers_of(copy.holder).has_in_line(now_us, copy);
+            let passed_over = uncommitted && !is_in_line && cx.venue.committed_time() > copy.arrived_time;
             copy.passed_over = copy.passed_over.saturating_add(passed_over.into());
             let lost = Micros::from(copy.passed_over) * cx.venue.check_every_us() >= cx.venue.outage_us;
             // Those signs rest on what other nodes say, so this one rests on nothing but the time. It takes

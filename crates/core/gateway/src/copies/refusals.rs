@@ -99,6 +99,9 @@ impl Copies {
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
             Decline::Duplicate => self.park(ticket, cx),
+            // An earlier worker may have batched it.
+            Decline::Full if copy.hedges.is_in_doubt() => self.park(ticket, cx),
+            Decline::Full => self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx),
             Decline::Throttled(class, throttle) => {
                 self.throttle_unless_run(judge, ticket, (class, throttle), cx)
             }

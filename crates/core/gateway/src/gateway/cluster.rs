@@ -21,6 +21,8 @@ use crate::seen::Seen;
 
 /// The longest time between two polls, and so the grain of every timeout.
 const TICK_US: Micros = 5_000;
+/// While links are full, one executor may have a block this much later than another, and be no worse.
+const QUEUED_BLOCKS_US: Micros = 200_000;
 
 impl Gateway {
     /// Turns away the operator, the oracle and the reader, whose messages replicas would drop.
@@ -156,6 +158,9 @@ impl Gateway {
             self.moved(change.left, change.joined);
         }
 
+        // Another executor's notices would cross the links that are full.
+        let are_full = self.routes.workers.iter().any(|it| it.has_lately_queued(now_us));
+        self.routes.executors.allow_for_queues(if are_full { QUEUED_BLOCKS_US } else { 0 });
         let dials_more = starved || now_us < self.seeks_executors_until_us;
         let change = self.routes.executors.review(now_us, published, dials_more, out);
         if let Some(executor) = change.left {
@@ -218,6 +223,9 @@ impl Machine for Gateway {
             ToGateway::Declined(declines) => {
                 if declines.iter().any(|(_, decline)| *decline == Decline::Unavailable) {
                     peers.set_fit(from, false);
+                }
+                if declines.iter().any(|(_, decline)| *decline == Decline::Full) {
+                    self.health_check.note_full(now.mono_us);
                 }
                 let (copies, mut cx) = self.copies(now);
                 for (ticket, decline) in declines {

@@ -16,7 +16,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_policy::failover::{Change, Executors, Peers, UsualWait};
+use tidewater_policy::failover::{Change, Executors, LIMP_US, Peers, UsualWait};
 use tidewater_policy::timers::Timers;
 use tidewater_types::machine::Outbox;
 use tidewater_types::{Class, Height, Micros, NodeId, UnixMillis};
@@ -28,6 +28,8 @@ use crate::pending::{Copy, Pending, Stage, Ticket};
 const TIME_EVERY_US: Micros = 5_000;
 /// Where cancels are further apart than this, orders are timed and tried too.
 const CANCELS_GAP_US: Micros = 200_000;
+/// A worker with a long queue may deliver this seldom.
+const DELIVERING_US: Micros = 500_000;
 
 #[derive(Default)]
 struct Account {
@@ -38,6 +40,8 @@ struct Account {
     /// When second copies last began, after a delivery.
     hedging_us: Micros,
     delivered_us: Micros,
+    /// The newest copy that only it was sent, and that is committed: when word of that came, and when it was sent.
+    committed: Option<(Micros, Micros)>,
     /// When the newest cancel that it has delivered was sent.
     newest_cancel_us: Micros,
     /// The last cancel that a spare may have got committed, until the worker delivers a copy that is no older.
@@ -177,6 +181,10 @@ impl Workers {
             }
         } else if copy.hedges.spare().is_none() {
             account.delivered_us = now_us;
+            if copy.hedges.is_empty() && account.committed.is_none_or(|(_, sent_us)| sent_us <= copy.since_us)
+            {
+                account.committed = Some((now_us, copy.since_us));
+            }
             account.overtaking.take_if(|it| it.sent_us <= copy.since_us);
             account.later.clear();
         }
@@ -249,6 +257,20 @@ impl Workers {
             (account.cut_off_us, account.queued_us, account.was_in_touch) = (None, None, false);
         }
         self.peers.link_down(worker);
+    }
+
+    /// Whether a copy is only waiting its turn: its worker says that its queue moves, or gets later copies committed. A link keeps
+    /// their order, so that worker has this one too.
+    pub fn has_in_line(&self, now_us: Micros, copy: &Copy) -> bool {
+        let Stage::Sent(worker) = copy.stage else { return false };
+        self.peers.rank(worker).map(|rank| &self.accounts[rank]).is_some_and(|it| {
+            let passed_us = it.committed.filter(|&(_, sent_us)| sent_us > copy.since_us).map(|it| it.0);
+            passed_us.max(it.queued_us).is_some_and(|at_us| now_us < at_us + DELIVERING_US)
+        })
+    }
+
+    pub fn has_lately_queued(&self, now_us: Micros) -> bool {
+        self.accounts.iter().filter_map(|it| it.queued_us).any(|at_us| now_us < at_us + LIMP_US)
     }
 
     /// Since when no copy has been queued at any of them.

@@ -180,7 +180,7 @@ fn a_spare_that_is_slower_than_the_worker_in_use_wins_no_trial() {
     assert_eq!(rig.metric("gateway_moves_total"), 1.0);
 }
 
-fn ails(rig: &mut Rig) -> bool {
+pub fn ails(rig: &mut Rig) -> bool {
     rig.take_replies();
     rig.send(CLIENT, client::Request::Ping { id: 1 });
     rig.send(CLIENT, client::Request::Probe { id: 2 });

@@ -1,8 +1,11 @@
 //! Copies that wait for a slow link are not sent again.
 
+use tidewater_types::Refusal;
+use tidewater_types::client::{Request, Verdict};
 use tidewater_types::peer::{Decline, ToGateway};
 
 use crate::rig::*;
+use crate::sick_replicas::ails;
 
 /// The venue goes on without an order, for half a second in which `each_turn` runs every 10 ms.
 fn pass_over_an_order(mut each_turn: impl FnMut(&mut Rig, u64)) -> Rig {
@@ -94,6 +97,73 @@ fn a_duplicate_waits_for_the_attempt_that_is_queued_at_another_worker() {
     assert_eq!(rig.submissions, []);
     rig.run_ms(300);
     assert!(rig.submissions[0].1.insist);
+}
+
+#[test]
+fn a_copy_that_a_full_worker_declines_is_refused_at_once_by_a_gateway_that_ails_and_stays() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    let sent = rig.submission();
+    rig.decline(&sent, Decline::Full);
+    assert_eq!(rig.verdicts(), [(1, Verdict::Refused(Refusal::Unavailable))]);
+    assert!(ails(&mut rig));
+    rig.run_ms(600);
+    assert!(!ails(&mut rig));
+    rig.submit_cancel(2);
+    assert_eq!((rig.submission().0, rig.metric("gateway_moves_total")), (worker(0), 0.0));
+}
+
+#[test]
+fn a_copy_that_an_earlier_worker_may_have_batched_is_not_refused_for_a_full_one() {
+    let mut rig = Rig::new();
+    rig.submit_order(1);
+    rig.submission();
+    rig.faults.insert(worker(0), Fault::Down);
+    rig.run_ms(1);
+    let again = rig.submission();
+    rig.decline(&again, Decline::Full);
+    assert_eq!(rig.verdicts(), []);
+}
+
+#[test]
+fn a_copy_gets_nearly_all_of_its_two_seconds_while_its_worker_delivers_others() {
+    let mut rig = Rig::new();
+    rig.committing = true;
+    rig.submit_order(0);
+    let mut doubted_ms = None;
+    for id in 1..250 {
+        let entry = rig.submit_cancel(id);
+        rig.run_ms(10);
+        rig.notify(&entry, ran(&entry));
+        doubted_ms = doubted_ms.or(rig.verdicts().contains(&(0, Verdict::InDoubt)).then_some(10 * id));
+    }
+    assert!(doubted_ms.is_some_and(|ms| (1_600..2_000).contains(&ms)), "{doubted_ms:?}");
+}
+
+#[test]
+fn a_flood_waits_at_the_gateway_for_another_replicas_link_and_quiet_cancels_pass_it() {
+    let mut rig = Rig::new();
+    rig.faults.insert(worker(0), Fault::Down);
+    rig.run_ms(200);
+    rig.connect(tidewater_gateway::ConnectionId(2), &[BOB]);
+    let set_room = |rig: &mut Rig, room_bytes: u64| {
+        let [urgent, _] = rig.out.queues_mut().0.entry(worker(1)).or_default();
+        urgent.measure(rig.now.mono_us, 28_000 - room_bytes, rig.now.mono_us, 14_000);
+    };
+    set_room(&mut rig, 0);
+    let keys = Vec::from_iter((0..100).map(|id| rig.submit_cancel(id).key));
+    let entry = tidewater_types::Entry { sender: BOB, ..rig.cancel() };
+    rig.send(tidewater_gateway::ConnectionId(2), Request::Submit { id: 0, entry });
+    let senders = Vec::from_iter(rig.submissions.drain(..).map(|(_, it)| it.entry.sender));
+    assert_eq!(senders, [[ALICE; 32].as_slice(), &[BOB]].concat());
+
+    set_room(&mut rig, 800);
+    rig.run_ms(1);
+    assert_eq!(Vec::from_iter(rig.submissions.drain(..).map(|(_, it)| it.entry.key)), keys[32..]);
+    set_room(&mut rig, 0);
+    rig.submit_order(100);
+    rig.run_ms(1_400);
+    assert!(rig.verdicts().contains(&(100, Verdict::Refused(Refusal::Unavailable))));
 }
 
 #[test]

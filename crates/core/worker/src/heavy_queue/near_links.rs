@@ -44,6 +44,8 @@ const CARRIED_PART: f64 = 0.6;
 const RATE_US: f64 = 100_000.0;
 /// Slower ones fill no port on which a venue can run. Small batches may fill a window all the same, with a packet each.
 const HARMLESS_BYTES_PER_US: f64 = 0.7;
+/// The port counts as full for so many rounds after it was last seen to be. The window is not sized while other causes hold batches.
+const FULL_ROUNDS: u64 = 8;
 /// After a pause that has shown this worker's own queue, the next waits for so many times its length, or [`UNUSED_US`].
 const PAUSES_APART: u64 = 12;
 
@@ -67,6 +69,8 @@ struct Window {
     next_pause_us: Micros,
     /// The delay that outlasted the last pause.
     lasting_us: Micros,
+    /// When it was last sized, if every link then showed a queue.
+    queued_us: Option<Micros>,
 }
 
 /// What a link shows while this worker's heavy batches do not load it.
@@ -142,6 +146,13 @@ impl NearLinks {
                 usual.follow(now_us, (span_us as f64 / USUAL_US).min(1.0), link.unwrap_or_default());
             }
         }
+    }
+
+    /// Whether all links have lately waited at the port. One that falls behind then only gets too small a part of it.
+    pub fn is_port_full(&self, now_us: Micros) -> bool {
+        self.window
+            .and_then(|it| it.queued_us)
+            .is_some_and(|at_us| now_us < at_us + FULL_ROUNDS * self.round_us)
     }
 
     pub fn note_left(&mut self, bytes: u64) {
@@ -248,6 +259,7 @@ impl Window {
             pause: None,
             next_pause_us: 0,
             lasting_us: 0,
+            queued_us: None,
         }
     }
 
@@ -255,5 +267,6 @@ impl Window {
         self.packets =
             ((self.packets as f64 * times.clamp(0.5, MOST_GROWTH)) as u64).clamp(LEAST_PACKETS, MOST_PACKETS);
         self.busy_since_us = now_us;
+        self.queued_us = (times < 1.0).then_some(now_us);
     }
 }

@@ -28,6 +28,8 @@ struct Venue {
     calm: Option<u64>,
     /// From that time on, every route is so much longer. The kernel goes on comparing round trips with the old ones.
     longer: (Micros, Micros),
+    /// In this time, no receipt arrives.
+    silent_us: (Micros, Micros),
 }
 
 const QUICK: Venue = Venue {
@@ -40,6 +42,7 @@ const QUICK: Venue = Venue {
     unsteady_us: 0,
     calm: None,
     longer: (0, 0),
+    silent_us: (0, 0),
 };
 
 #[derive(Debug, Default)]
@@ -50,6 +53,8 @@ struct Run {
     links_us: Micros,
     disks_us: Micros,
     backlog_us: Micros,
+    /// What had been offered when it was first full.
+    full_at_bytes: Option<u64>,
     waited_us: [Micros; CAUSES.len()],
 }
 
@@ -100,8 +105,10 @@ fn play(venue: Venue) -> Run {
     let mut receipts_us = Vec::<[Micros; REPLICAS]>::new();
     let mut seq = 1;
     for now_us in (PACE_US..2_000_000).step_by(PACE_US as usize) {
+        let (from_us, until_us) = venue.silent_us;
+        let heard_us = if (from_us..until_us).contains(&now_us) { from_us } else { now_us };
         let held =
-            std::array::from_fn(|replica| receipts_us.partition_point(|it| it[replica] <= now_us) as u64);
+            std::array::from_fn(|replica| receipts_us.partition_point(|it| it[replica] <= heard_us) as u64);
         let listed = LaneProgress {
             lane: LANE,
             floor: Tip::default(),
@@ -155,7 +162,9 @@ fn play(venue: Venue) -> Run {
             }
         }
         run.most_held_bytes = run.most_held_bytes.max(queue.held_bytes());
-        run.backlog_us = queue.backlog_us(now_us, &timers);
+        let backlog = queue.backlog(now_us, &timers);
+        run.backlog_us = backlog.wait_us;
+        run.full_at_bytes = run.full_at_bytes.or(backlog.is_full.then_some(left_bytes + queue.held_bytes()));
     }
     Run { waited_us: queue.waited_us, ..run }
 }
@@ -178,6 +187,48 @@ fn slow_links_are_kept_busy_with_short_queues_and_the_rest_is_the_backlog() {
 fn a_queue_in_the_network_is_kept_short_though_tcp_would_fill_it() {
     let run = play(Venue { offered: 4, links: [2; 6], has_stale_windows: true, ..QUICK });
     assert!(run.rate > 1.6 && run.links_us < 30_000, "{run:?}");
+}
+
+const FAR_QUEUE: Venue =
+    Venue { offered: 4, links: [FAST, FAST, 2, 2, 2, 2], has_stale_windows: true, ..QUICK };
+
+#[test]
+fn a_queue_on_the_far_links_alone_is_bounded_and_the_rest_is_the_backlog() {
+    let run = play(FAR_QUEUE);
+    assert!(run.rate > 1.9 && run.links_us < 250_000 && run.backlog_us > 1_000_000, "{run:?}");
+}
+
+/// A longer route and somebody else's queue look the same (`journal/whose-delay.md`).
+#[test]
+#[should_panic(expected = "it is long")]
+fn known_issue_a_queue_on_the_far_links_alone_is_kept_short_though_tcp_would_fill_it() {
+    assert!(play(FAR_QUEUE).links_us < 30_000, "it is long");
+}
+
+#[test]
+fn it_is_full_before_it_holds_three_seconds_of_a_flood() {
+    for offered in [4, 20] {
+        let run = play(Venue { offered, links: [2; 6], ..QUICK });
+        assert!(run.full_at_bytes.is_some_and(|bytes| bytes < 3 * 2_000_000), "{run:?}");
+    }
+}
+
+#[test]
+fn neither_a_stall_nor_a_longer_route_makes_it_full() {
+    for span_us in [100_000, 300_000, 1_000_000] {
+        let stalled = Venue { silent_us: (500_000, 500_000 + span_us), ..QUICK };
+        let longer = Venue { calm: Some(0), longer: (1_000_000, span_us.min(300_000)), ..QUICK };
+        for venue in [stalled, Venue { offered: 20, ..stalled }, Venue { has_stale_windows: true, ..longer }]
+        {
+            assert_eq!(play(venue).full_at_bytes, None, "{span_us}");
+        }
+    }
+}
+
+#[test]
+fn a_backlog_stays_when_certificates_stop_coming() {
+    let run = play(Venue { offered: 4, links: [2; 6], silent_us: (1_000_000, 9_000_000), ..QUICK });
+    assert!((900_000..1_500_000).contains(&run.backlog_us), "{run:?}");
 }
 
 #[test]

@@ -136,6 +136,8 @@ pub enum Decline {
     Duplicate,
     /// This worker cannot get batches committed. Try another.
     Unavailable,
+    /// Once rules 7 are required: its sender is heavy, and would wait too long behind the heavy batches. The worker is sound.
+    Full,
 }
 
 /// The terms of a refusal by admission.

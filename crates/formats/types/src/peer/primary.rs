@@ -78,6 +78,9 @@ pub enum ToPrimary {
         term: Term,
         vote: AnchorId,
     },
+    /// From a primary, once rules 7 are required: the pace that its narrow links allow, or 0 for the usual one. It is sent on a
+    /// change, and on a new link. The others keep to the leader's.
+    Pace(Micros),
 }
 
 /// The leader paces batches by their list price, of which each unit counts as the bytes of a plain order. Their real size

@@ -63,6 +63,9 @@ pub enum ToWorker {
     Contents { lane: LaneId, seq: u64, groups: Vec<KeyGroup> },
     /// Under rules 7, in place of `Policy`, while nearly full disks set its capacity. That then binds even the quietest holders.
     StrictPolicy(Policy),
+    /// From the primary, once rules 7 are required: narrow links allow no quicker pace than this. It follows each `Progress`, and
+    /// holds until the next.
+    Pace(Micros),
 }
 
 impl ToWorker {

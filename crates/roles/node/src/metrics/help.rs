@@ -141,6 +141,7 @@ memory_untouched_bytes       How much of its reserve of memory the process has y
 missing_batches              Committed batches that this worker has yet to fetch
 negative_equity_accounts     Accounts that owe more than they hold
 oldest_anchor                The index of the oldest anchor in the log
+pace_seconds                 The time between anchors, and between batches, that this replica keeps to. Narrow links lengthen it
 open_interest                The value of all long positions at their mark prices, in the quote currency
 oracle_far_markets           Open markets in which an oracle's price is far from the median
 oracle_silent_markets        Open markets that an oracle has not priced for 5 s

@@ -138,6 +138,22 @@ impl Market<'_, '_> {
     }
 }
 
+fn draw_scenario(seed: u64) -> (Scenario, Random) {
+    let mut random = Random::seed_from_u64(seed);
+    (Scenario { seed, capacity: 2_000_000, ..one_gateway_each(&mut random) }, random)
+}
+
+fn found(scenario: &Scenario, random: Random) -> Story<'_> {
+    let mut story = Story::new(scenario, random);
+    story.found().unwrap();
+    let makers = MAKERS.map(|place| Operation::Onboard { public_key: public_key(place), weight: 1 });
+    let weights = QUIET.map(|holder| Operation::SetWeight { holder, weight: QUIET_WEIGHT });
+    story.operate("the makers", makers.chain(weights).collect()).unwrap();
+    story.world.clients.register(MAKERS.len() as u32);
+    story.wait_until_ready().unwrap();
+    story
+}
+
 fn restart_the_leader(world: &mut World) {
     let leader = Some(world.witness.leader());
     for index in 0..world.nodes.len() {
@@ -204,15 +220,8 @@ impl Conditions {
 
     /// Whatever happens to its service, the venue must stay safe, and trade again once the conditions have ended.
     fn play(self) -> Run {
-        let mut random = Random::seed_from_u64(self.seed);
-        let scenario = Scenario { seed: self.seed, capacity: 2_000_000, ..one_gateway_each(&mut random) };
-        let mut story = Story::new(&scenario, random);
-        story.found().unwrap();
-        let makers = MAKERS.map(|place| Operation::Onboard { public_key: public_key(place), weight: 1 });
-        let weights = QUIET.map(|holder| Operation::SetWeight { holder, weight: QUIET_WEIGHT });
-        story.operate("the makers", makers.chain(weights).collect()).unwrap();
-        story.world.clients.register(MAKERS.len() as u32);
-        story.wait_until_ready().unwrap();
+        let (scenario, random) = draw_scenario(self.seed);
+        let mut story = found(&scenario, random);
 
         let world = &mut story.world;
         let (start_us, written_bytes) = (world.now_us(), world.network.written_between_sites_bytes);

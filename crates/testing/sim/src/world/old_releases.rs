@@ -40,6 +40,7 @@ const OF_0_6_0: Reader = Reader {
     answer: |answer| tags(answer)[0] < 30,
 };
 
+const DECLINES: u8 = 3;
 const REPAIRS: u8 = 5;
 const TOPICS: u8 = 10;
 
@@ -78,6 +79,7 @@ pub fn can_read(release: Release, message: &Message) -> bool {
                 other => tags(other)[0] < 3,
             },
             Message::Executor(ToExecutor::Repair(repair)) => tags(repair)[0] < REPAIRS,
+            Message::Gateway(ToGateway::Declined(all)) => all.iter().all(|(_, it)| tags(it)[0] < DECLINES),
             Message::Gateway(ToGateway::Answer { answer, .. }) => (reader.answer)(answer),
             _ => true,
         }
