@@ -98,4 +98,13 @@ With 550,000 holders in debt, `Debtors::unpark` and `Parked::add` were over two 
 
 Timed together and in turn with the old build, `debtors` took 0.92 and 0.94 of the time, with the same last block.
 
-**What an awake ledger costs when nobody is in debt is unchanged.** In `big-burst-awake`, `judge` takes about 17 ns of a cancel's 179, and no other function of the ledger shows in the profile.
+## An awake ledger that limits nobody
+
+A cancel in a burst took 24 to 31% more CPU while the ledger was awake. Every copy went through the whole verdict, though its holder was far from its allowance.
+
+| change | gain |
+|---|---|
+| A holder that owes under a fifth of its allowance is charged [by a shortcut](../crates/base/shares/src/shallow.rs), and a run of one sender's cancels loads its row once | `big-burst-awake` took 0.93, 0.91 and 0.89 of the CPU. `debtors` took 1.01 and 1.00 |
+| The credit of a late copy is remembered for the next of the same age | Not timed, since no copy in the benchmark is late. It spares a binary search and a division |
+
+**Being awake still costs such a cancel 15 to 24%,** or about 20 ns. The shortcut repeats a little of the verdict, so a test compares the two on 60 random histories.

@@ -24,6 +24,9 @@ pub struct History {
     slice: u64,
     /// The greatest capacity since so many slices before that one.
     capacities_per_ms: [Amount; SLICES + NOTICE_SLICES],
+    /// By class: the last question to [`Self::paid_since_again`], and its answer, until the next payment.
+    #[borsh(skip)]
+    asked: [Option<(u64, Amount)>; 4],
 }
 
 impl History {
@@ -34,6 +37,7 @@ impl History {
             paid: [(now_ms - span_ms, [-capacity_per_ms * span_ms as i64; 4]), (now_ms, [0; 4])].into(),
             slice: now_ms / SLICE_MS,
             capacities_per_ms: [capacity_per_ms; _],
+            asked: [None; 4],
         }
     }
 
@@ -59,6 +63,7 @@ impl History {
             self.paid.pop_back();
         }
         self.paid.push_back((now_ms, paid));
+        self.asked = [None; 4];
         while now_ms - self.paid[1].0 > MEMORY_MS {
             self.paid.pop_front();
         }
@@ -70,6 +75,15 @@ impl History {
 
     pub fn paid_until_ms(&self) -> u64 {
         self.last().0
+    }
+
+    /// A backlog's copies come in long runs of one age, and each would search the payments.
+    #[inline]
+    pub fn paid_since_again(&mut self, class: Class, at_ms: u64) -> Amount {
+        let known = self.asked[class as usize].filter(|&(asked_ms, _)| asked_ms == at_ms);
+        let paid = known.map_or_else(|| self.paid_since(class, at_ms), |(_, paid)| paid);
+        self.asked[class as usize] = Some((at_ms, paid));
+        paid
     }
 
     pub fn paid_since(&self, class: Class, at_ms: u64) -> Amount {

@@ -19,6 +19,8 @@ const CROWD_MS: u64 = 900;
 const LONGEST_RETRY_MS: i64 = 10_000;
 /// A holder may owe so many large messages: a flooding agent's, a quiet one's and its owner's.
 const MOST_LARGE: u64 = 3;
+/// Credit keeps a debt at one in so many parts of the allowance. The rest stays free for the copies that come in time.
+pub const CREDIT_KEEPS_DEBT_AT: Amount = 5;
 
 /// One holder in one class.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -27,7 +29,7 @@ pub struct Row {
     pub due: Amount,
     pub weight: u32,
     /// When its largest recent message is paid for, at the level at which it ran.
-    large_until_ms: u64,
+    pub large_until_ms: u64,
     /// How long that takes if no other key goes ahead of it.
     large_ms: u64,
     /// The most credit that a recent copy had. It runs down as `due` does.
@@ -38,7 +40,7 @@ pub struct Row {
     pub clear_at: Amount,
     pub seen: Period,
     pub counts: Counts,
-    rivals: Rivals,
+    pub rivals: Rivals,
     /// Or 0.
     #[borsh(skip)]
     pub parked_in: ListNumber,
@@ -49,6 +51,14 @@ impl Row {
     #[inline]
     pub fn debt(&self, figures: &Figures) -> Amount {
         self.due.wrapping_sub(figures.paid)
+    }
+
+    /// The copies of a backlog come in any order, so each has the credit of the oldest. Returns that.
+    #[inline]
+    pub fn note_credit(&mut self, own_credit: Amount, paid: Amount) -> Amount {
+        let most_credit = self.credit_due.wrapping_sub(paid).max(own_credit);
+        self.credit_due = paid.wrapping_add(most_credit);
+        most_credit
     }
 
     /// What is left to pay of its largest recent message.
@@ -166,7 +176,7 @@ impl Venue {
     }
 
     #[inline]
-    fn is_of_the_crowd(&self, offer: &Offer) -> bool {
+    pub fn is_of_the_crowd(&self, offer: &Offer) -> bool {
         !offer.is_pull && self.age_ms(offer) < CROWD_MS
     }
 
@@ -180,12 +190,23 @@ impl Venue {
     /// because the machines are full, and such a backlog is just what must be refused.
     #[inline]
     pub fn credit(&self, offer: &Offer) -> Amount {
+        self.credited_from_ms(offer).map_or(0, |at_ms| self.history.paid_since(offer.class, at_ms))
+    }
+
+    /// The same, and quicker for a copy as late as the last.
+    #[inline(always)]
+    pub fn credit_again(&mut self, offer: &Offer) -> Amount {
+        self.credited_from_ms(offer).map_or(0, |at_ms| self.history.paid_since_again(offer.class, at_ms))
+    }
+
+    #[inline(always)]
+    fn credited_from_ms(&self, offer: &Offer) -> Option<u64> {
         let usual_ms = self.usual_ms() + if offer.class == Class::Take { self.block_ms } else { 0 };
         match self.age_ms(offer).min(MEMORY_MS).saturating_sub(usual_ms) {
-            0 => 0,
-            _ if !self.gives_credit => 0,
-            _ if offer.is_heavy && self.arrears >= self.floods.as_ref().map_or(0, |it| it.spare) => 0,
-            late_ms => self.history.paid_since(offer.class, self.now_ms - late_ms),
+            0 => None,
+            _ if !self.gives_credit => None,
+            _ if offer.is_heavy && self.arrears >= self.floods.as_ref().map_or(0, |it| it.spare) => None,
+            late_ms => Some(self.now_ms - late_ms),
         }
     }
 
@@ -252,7 +273,13 @@ impl Ledger {
         }
     }
 
+    #[inline(always)]
     pub fn judge(&mut self, offer: &Offer) -> Result<(), Throttle> {
+        if self.charge_if_shallow(offer) { Ok(()) } else { self.judge_in_full(offer) }
+    }
+
+    #[inline(never)]
+    pub fn judge_in_full(&mut self, offer: &Offer) -> Result<(), Throttle> {
         if offer.is_pull || self.venue.is_of_the_crowd(offer) && self.charge_if_quiet(offer) {
             return Ok(());
         }
@@ -356,6 +383,7 @@ impl Ledger {
         let may_flood = offer.class == Class::Take && self.venue.floods.is_some();
         let held = if may_flood { self.follow_flood(offer, false) } else { None };
         let Self { venue, holders, keys, debtors, .. } = self;
+        let own_credit = if held.is_some() { 0 } else { venue.credit_again(offer) };
         let (figures, now) = (&venue.figures[offer.class as usize], Period::at(venue.now_ms));
         let id = Id::new(offer.holder.0, offer.class);
         let note = holders.note(id);
@@ -390,10 +418,7 @@ impl Ledger {
         }
         let (debt, unused) = (row.debt(figures).max(0), -row.debt(figures).min(0));
         (row.due, row.drawn) = (figures.paid.wrapping_add(debt), (row.drawn - unused).max(0));
-        // The copies of a backlog come in any order, so each has the credit of the oldest.
-        let own_credit = if held.is_some() { 0 } else { venue.credit(offer) };
-        let most_credit = row.credit_due.wrapping_sub(figures.paid).max(own_credit);
-        row.credit_due = figures.paid.wrapping_add(most_credit);
+        let most_credit = row.note_credit(own_credit, figures.paid);
         row.clear_at = if debt == 0 { figures.paid } else { row.clear_at };
         let used = figures.paid.wrapping_sub(row.clear_at).clamp(0, most_credit) + row.drawn;
         let credit = if own_credit > 0 { (most_credit - used).max(0) } else { 0 };
@@ -442,8 +467,7 @@ impl Ledger {
         let (price, venue, class) = (self.venue.price(offer, cost), &mut self.venue, offer.class as usize);
         self.debtors[class].unpark(place, &mut self.holders, &venue.figures[class]);
         let (row, figures) = (&mut self.holders[place], &venue.figures[class]);
-        // Credit keeps most of the allowance free for the copies that come in time.
-        let drawn = (debt + price - figures.allowance / 5).min(price).min(credit).max(0);
+        let drawn = (debt + price - figures.allowance / CREDIT_KEEPS_DEBT_AT).min(price).min(credit).max(0);
         row.due = row.due.wrapping_add(price - drawn);
         venue.owed[class] += (price - drawn) * Amount::from(offer.weight);
         if is_flooder

@@ -27,6 +27,7 @@ mod keys;
 mod ledger;
 mod payment;
 mod quiet;
+mod shallow;
 mod table;
 mod tiny;
 

@@ -161,8 +161,11 @@ impl<'a> Burst<'a> {
 #[inline(always)]
 fn load_shares(engine: &Engine, cancels: &[Cancel], stage: usize) {
     if engine.shares.ledger.is_awake() {
-        for cancel in cancels {
-            prefetch_share((&engine.shares, &engine.access), cancel.plain().sender(), Class::Cancel, stage);
+        let mut last = None;
+        // A maker's cancels come in runs.
+        for sender in cancels.iter().map(|it| it.plain().sender()).filter(|&it| last.replace(it) != Some(it))
+        {
+            prefetch_share((&engine.shares, &engine.access), sender, Class::Cancel, stage);
         }
     }
 }
