@@ -223,3 +223,17 @@ impl Drop for Region {
         }
     }
 }
+
+#[cfg(test)]
+#[test]
+fn no_page_is_begun_while_a_mapping_changes() {
+    let (touched, was_touched) = mpsc::channel();
+    change_mappings(|| {
+        thread::spawn(move || {
+            touch(0);
+            touched.send(())
+        });
+        assert!(was_touched.recv_timeout(Duration::from_millis(50)).is_err());
+    });
+    was_touched.recv().unwrap();
+}
