@@ -57,3 +57,5 @@
 | Workers whose turns were long never raised a level again | [long-turns-froze-the-level](long-turns-froze-the-level.md) |
 | A closing order can get `OpenInterest` though that would not bar it | [closing-order-is-rejected-unread](closing-order-is-rejected-unread.md) |
 | Links that carried less than a burst throttled nobody, and delayed everyone | [links-and-disks-were-unseen](links-and-disks-were-unseen.md) |
+| A holder that waited as its throttle asked was refused again | [retry-after-was-too-short](retry-after-was-too-short.md) |
+| A worker kept its peers' unindexed batches with no bound in bytes | [unindexed-batches-had-no-bound](unindexed-batches-had-no-bound.md) |

@@ -79,3 +79,26 @@
 | A repeated MCP call ran after its cancel, or over 10 s after it was made | [mcp-repeat-outlived-its-cancel](mcp-repeat-outlived-its-cancel.md) |
 | What a client had sent only to its second gateway was never sent again | [second-gateways-messages-were-not-watched](second-gateways-messages-were-not-watched.md) |
 | A client stayed at a frozen gateway if its second was judged slow | [stayed-at-a-frozen-gateway-beside-a-slow-one](stayed-at-a-frozen-gateway-beside-a-slow-one.md) |
+| After a long outage, a page took up to 20 s to reach a healthy venue | [browser-stayed-away-after-an-outage](browser-stayed-away-after-an-outage.md) |
+| Closing a subscription in an outage did not end its loop | [closed-subscription-went-on-waiting](closed-subscription-went-on-waiting.md) |
+| A cancel-all in a long list stopped the orders that followed it | [lists-cancel-all-stopped-later-orders](lists-cancel-all-stopped-later-orders.md) |
+| A cancel of over 200 names said `Swept(0)` when it had removed 200 orders | [long-chains-cancel-counted-too-few](long-chains-cancel-counted-too-few.md) |
+| After a lost link, fates ended as unknown on a healthy venue | [look-ups-crowded-out-fates-and-reads](look-ups-crowded-out-fates-and-reads.md) |
+| One malformed login made the TypeScript SDK drop its connections for 10 s | [malformed-login-dropped-every-sender](malformed-login-dropped-every-sender.md) |
+| `close_position` said `filled` and left part of a very large position | [mcp-close-left-part-of-a-position](mcp-close-left-part-of-a-position.md) |
+| A message that had been sent again was still shown as not having run | [retrying-message-had-run](retrying-message-had-run.md) |
+| Connecting again chose the owner's first account, and replaced its good keys | [screen-blank-number-replaced-good-keys](screen-blank-number-replaced-good-keys.md) |
+| A click on the book turned a stop into a stop-limit | [screen-click-made-a-stop-limit](screen-click-made-a-stop-limit.md) |
+| The crash's story gave the worst fill as the price | [screen-crash-story-gave-the-worst-fill](screen-crash-story-gave-the-worst-fill.md) |
+| After Disconnect, another tab still traded the account | [screen-disconnect-left-a-tab](screen-disconnect-left-a-tab.md) |
+| Enter on Reduce only sent the order without it | [screen-enter-skipped-reduce-only](screen-enter-skipped-reduce-only.md) |
+| Escape did not stop a login by key file | [screen-escape-did-not-stop-a-login](screen-escape-did-not-stop-a-login.md) |
+| The estimate was wrong in three cases | [screen-estimate-was-wrong](screen-estimate-was-wrong.md) |
+| The page gave up for good in an outage, or without site data | [screen-gave-up-in-an-outage](screen-gave-up-in-an-outage.md) |
+| Outcomes had the wrong colour, or said too little | [screen-outcomes-misled](screen-outcomes-misled.md) |
+| A stop for part of a position closed more than its size if it fired as it was amended | [screen-partial-stop-closed-too-much](screen-partial-stop-closed-too-much.md) |
+| Enter in the list of markets opened `WIF-PERP` for `IF-PERP` | [screen-search-opened-another-market](screen-search-opened-another-market.md) |
+| Some states were not shown, or outlasted their cause | [screen-states-were-not-shown](screen-states-were-not-shown.md) |
+| Over a slow path, the Rust SDK never learnt that an upgrade was final | [slow-path-never-learnt-of-finalize](slow-path-never-learnt-of-finalize.md) |
+| A state's `subscribe` threw when React called it | [subscribe-was-unbound](subscribe-was-unbound.md) |
+| A read of a block that was being made again blamed the gateways | [unreadable-block-blamed-the-gateways](unreadable-block-blamed-the-gateways.md) |

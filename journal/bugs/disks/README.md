@@ -20,3 +20,5 @@
 | A primary whose writes hung grew by 12 MB a second, and was called ready | [hung-writes-went-unseen](hung-writes-went-unseen.md) |
 | A read that one node had held for a second went to no other | [held-read-went-no-further](held-read-went-no-further.md) |
 | Memory still grew without end beside a hung disk | [memory-grew-beside-a-hung-disk](memory-grew-beside-a-hung-disk.md) |
+| A steady load outran the touching of fresh memory, and the venue dived | [a-steady-load-outran-fresh-memory](a-steady-load-outran-fresh-memory.md) |
+| A primary gathered anchors without end while its archive hung | [anchors-gathered-beside-a-hung-archive](anchors-gathered-beside-a-hung-archive.md) |

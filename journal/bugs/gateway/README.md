@@ -56,3 +56,7 @@
 | A new `depth` feed froze for ever after an outage, with no error | [new-depth-feed-froze](new-depth-feed-froze.md) |
 | A key that was sent once was marked `duplicate` | [copy-that-ran-was-marked](copy-that-ran-was-marked.md) |
 | Outcomes are slower after a region is lost | [region-loss-got-slower](region-loss-got-slower.md) |
+| When four replicas died together, a read got a 500 that no SDK retries | [dead-nodes-last-blocks-failed-a-read](dead-nodes-last-blocks-failed-a-read.md) |
+| A retry of a key that had run was throttled | [retry-of-a-key-that-had-run-was-throttled](retry-of-a-key-that-had-run-was-throttled.md) |
+| While commits took over a second, keys from right clocks got `KeyInFuture` | [right-clock-was-in-the-future](right-clock-was-in-the-future.md) |
+| Every seal waited for a busy gateway's queues to be empty | [watermarks-waited-for-empty-queues](watermarks-waited-for-empty-queues.md) |

@@ -109,3 +109,6 @@
 | A mistyped `--after-epoch` gave confirmed orders a false height | [far-epoch-gave-a-false-height](far-epoch-gave-a-false-height.md) |
 | With nearly full disks, rejected orders got cancels throttled and cut the SDKs off | [full-disks-hurt-cancels](full-disks-hurt-cancels.md) |
 | `verify` passed a backup that `backup` called not whole | [verify-passed-a-hole-in-the-last-fates](verify-passed-a-hole-in-the-last-fates.md) |
+| A restore across 1,024 epochs gave messages a false epoch | [old-backup-gave-a-false-epoch](old-backup-gave-a-false-epoch.md) |
+| With nearly full disks, many quiet holders used up the reserve in minutes | [quiet-holders-used-the-reserve](quiet-holders-used-the-reserve.md) |
+| Replicas gave records up while the venue went on admitting all that it was offered | [records-were-dropped-before-load-was](records-were-dropped-before-load-was.md) |

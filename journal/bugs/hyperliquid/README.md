@@ -95,3 +95,6 @@
 | A modify by cloid at a second gateway left both orders open | [modify-rested-on-an-old-read](modify-rested-on-an-old-read.md) |
 | A modify with `"a": true` ran after the cancel of its cloid | [placed-modify-lost-its-cloid](placed-modify-lost-its-cloid.md) |
 | A subscription beyond the holder's limit was confirmed, and stayed silent | [refused-subscription-was-confirmed](refused-subscription-was-confirmed.md) |
+| While the store was down, a modify by `oid` with `"a": true` placed nothing | [always-place-needed-the-store](always-place-needed-the-store.md) |
+| On a fast host, a fill just after a subscription came in its snapshot | [fast-host-hid-a-fill-in-the-snapshot](fast-host-hid-a-fill-in-the-snapshot.md) |
+| A liquidation gave its account's value as 0 | [unknown-figures-were-0](unknown-figures-were-0.md) |

@@ -90,3 +90,6 @@
 | A later closing took the place of an earlier one | [closings-replaced-each-other](closings-replaced-each-other.md) |
 | One wrong oracle of three opened a stale or new market at its own price | [one-wrong-oracle-opened-a-stale-market](one-wrong-oracle-opened-a-stale-market.md) |
 | Resting orders filled past an agent's total value | [resting-orders-passed-a-total-value](resting-orders-passed-a-total-value.md) |
+| A lost laptop's keys still logged in after the manual's steps | [a-lost-laptops-keys-still-logged-in](a-lost-laptops-keys-still-logged-in.md) |
+| Any user of the machine could trade the accounts of `up` | [any-user-could-trade-the-demo](any-user-could-trade-the-demo.md) |
+| `status` said nothing of a lone oracle | [status-hid-a-lone-oracle](status-hid-a-lone-oracle.md) |

@@ -100,3 +100,6 @@
 | A removed archive's number came back as a plain follower, which deleted the only copy of old blocks | [removed-archive-came-back-plain](removed-archive-came-back-plain.md) |
 | After `first_port` changed, `status` saw no node, and never allowed the first restart | [status-blind-after-first-port](status-blind-after-first-port.md) |
 | `up --still` undid a price that was posted by hand, and answered `done` | [still-venue-undid-a-price](still-venue-undid-a-price.md) |
+| Under a limit on addresses a primary aborted by chance, and named no cause | [a-limit-on-addresses-aborted-a-primary](a-limit-on-addresses-aborted-a-primary.md) |
+| The metrics counted a take that was cut short as admitted | [cut-take-counted-as-admitted](cut-take-counted-as-admitted.md) |
+| `trace` said that nothing had held a cancel up when it could not know | [trace-blamed-the-customer](trace-blamed-the-customer.md) |

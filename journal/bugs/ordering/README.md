@@ -72,3 +72,5 @@
 | The manual's cure for a stalled forced start undid confirmed withdrawals | [same-survivors-undid-confirmed-withdrawals](same-survivors-undid-confirmed-withdrawals.md) |
 | A forced start that waited for the operator went ahead when the replica that was ahead restarted | [a-start-that-waited-went-ahead](a-start-that-waited-went-ahead.md) |
 | Lost replicas gave their data up though the survivor lacked the seal of a confirmed fill | [a-lacking-seal-was-called-covered](a-lacking-seal-was-called-covered.md) |
+| Lost replicas gave their data up though the survivor lacked blocks with no message | [a-lacking-later-seal-was-called-covered](a-lacking-later-seal-was-called-covered.md) |
+| Executors that were behind made gaps of 300 ms between blocks | [executors-that-were-behind-stalled-blocks](executors-that-were-behind-stalled-blocks.md) |
