@@ -203,6 +203,13 @@ async fn an_order_that_this_gateway_placed_passes_its_cloid_on_while_the_history
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing was placed")]
+async fn known_issue_a_modify_of_another_gateways_order_needs_no_history() {
+    let rig = Rig::new(Venue { lacks_history: true, ..Venue::default() }).await;
+    assert!(rig.modify(OrderName::Oid(5), None, |_| {}).await.is_ok(), "nothing was placed");
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_on_both_sides_of_finalize_place_it_once() {
     for (rules, cloid) in [([Rules::V6, Rules::V7], None), ([Rules::V7, Rules::V6], Some(cloid(1).0))] {
         let rig = Rig::new(Venue::default()).await;
