@@ -65,6 +65,11 @@ async fn its_sums_and_words_are_right() {
 }
 
 #[tokio::test]
+async fn its_known_issues_still_show() {
+    playwright("known-issues.spec").await;
+}
+
+#[tokio::test]
 async fn it_does_only_what_was_meant() {
     playwright("intent.spec").await;
 }

@@ -315,12 +315,17 @@ async fn the_snapshot_has_the_fills_from_before_its_subscription_though_the_gate
 
 #[tokio::test(start_paused = true)]
 async fn a_fast_host_puts_no_later_fill_in_the_snapshot_of_a_gateway_that_is_near_its_quorum() {
-    let (account, past) = account_with(Past::default()).await;
-    (0..8).for_each(|_| lock(&past).trade(0, 1));
+    let mut past = Past::default();
+    (0..8).for_each(|_| past.trade(0, 1));
+    let mut reply = move |request| {
+        let Request::Query { id, query, .. } = request else { unreachable!() };
+        Reply::Answer { id, answer: past.answer(query) }
+    };
+    let (time, rules) = (Arc::new(START.into()), Arc::new(Mutex::new(Some(Rules::NEWEST))));
+    let bridge = scripted(time, Arc::default(), rules, move |request| Some(plainly(request, &mut reply)));
     let follower =
-        Private::Fills.start(account_of(&account), Height(1), START + 4..=START + 204).await.unwrap();
-    // The confirmation takes one tick of the clock, and a block is made in each.
-    assert_eq!(follower.height, Height(4));
+        Private::Fills.start(account(bridge).await, Height(1), START + 3..=START + 203).await.unwrap();
+    assert_eq!(follower.height, Height(2));
 }
 
 #[tokio::test(start_paused = true)]
