@@ -10,4 +10,4 @@
   To place it with no cloid in that case would bring the bug back whenever a gateway stalls between two messages. To let it pass the hold needs a new kind of order in the engine.
 
 An independent test of this fix found that a failed read of the old order became the item's error, though an earlier copy had placed it. The request is now in doubt. While the store is down that read
-can still fail, which is a known issue.
+can still fail [for an order that another gateway placed](always-place-needed-the-store.md).
