@@ -59,3 +59,4 @@
 | Links that carried less than a burst throttled nobody, and delayed everyone | [links-and-disks-were-unseen](links-and-disks-were-unseen.md) |
 | A holder that waited as its throttle asked was refused again | [retry-after-was-too-short](retry-after-was-too-short.md) |
 | A worker kept its peers' unindexed batches with no bound in bytes | [unindexed-batches-had-no-bound](unindexed-batches-had-no-bound.md) |
+| With nearly full disks, an agent took the turn of its own revocation | [an-agent-took-the-turn-of-its-revocation](an-agent-took-the-turn-of-its-revocation.md) |

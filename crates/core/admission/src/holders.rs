@@ -315,7 +315,7 @@ impl Rows<'_> {
     #[inline]
     pub fn thin(&mut self, now_us: Micros, offer: &Offer, demand: u32, outlook: &Outlook) -> Result<(), f64> {
         let (holder, window_s) = (&mut *self.holder, self.windows.age_s(now_us));
-        let (rate_per_s, is_owner) = (holder.rate_per_s(now_us, outlook), offer.sender.0 == offer.holder.0);
+        let (rate_per_s, is_owner) = (holder.rate_per_s(now_us, outlook), offer.is_owners());
         let keys_per_s =
             rate_per_s * if is_owner { RESERVED_PART } else { 1.0 / f64::from(holder.keys.old.max(1)) };
         let wait_s = holder.meter.wait_s(now_us, rate_per_s, window_s);

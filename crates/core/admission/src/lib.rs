@@ -266,8 +266,8 @@ impl Admission {
         let weight = self.forecast.policy.weight(offer.holder);
         let Some(trickle) = self.earn(offer) else { return verdict };
         let admitted = verdict?;
-        let passes = tidewater_shares::is_exempt(offer.sender, offer.class)
-            || trickle.pass(now_us, offer.holder, weight, offer.cost);
+        let passes =
+            tidewater_shares::is_exempt(offer.sender, offer.class) || trickle.pass(now_us, offer, weight);
         passes.then_some(admitted).ok_or(Throttle { rate_per_s: 1, retry_after_ms: 1_000, ration_per_s: 0 })
     }
 

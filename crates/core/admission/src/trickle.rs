@@ -8,7 +8,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tidewater_types::{HolderId, Micros};
 
-use crate::seconds;
+use crate::{Offer, seconds};
 
 /// How far a holder that has passed nothing may go. Each doubling of what it has passed takes off one of so many steps.
 const MOST_DEBT: f64 = 1_000.0;
@@ -20,7 +20,9 @@ const MEMORY_S: f64 = 60.0;
 pub struct Trickle {
     debt: f64,
     /// For each unit of weight, and when that was. It gains a row only as a copy passes.
-    passed: HashMap<HolderId, (f64, Micros), FixedState>,
+    ///
+    /// A holder's own key has other rows than its agents, and switches others again, so that neither takes the turn of a revocation.
+    passed: HashMap<(HolderId, bool, bool), (f64, Micros), FixedState>,
 }
 
 impl Trickle {
@@ -28,13 +30,14 @@ impl Trickle {
         self.debt = (self.debt - cost).max(0.0);
     }
 
-    pub fn pass(&mut self, now_us: Micros, holder: HolderId, weight: u32, cost: u32) -> bool {
+    pub fn pass(&mut self, now_us: Micros, offer: &Offer, weight: u32) -> bool {
+        let (row, cost) = ((offer.holder, offer.is_owners(), offer.is_switch), offer.cost);
         let fade = |&(passed, at_us): &(f64, Micros)| passed * (-seconds(now_us - at_us) / MEMORY_S).exp();
-        let passed = self.passed.get(&holder).map_or(0.0, fade);
+        let passed = self.passed.get(&row).map_or(0.0, fade);
         let passes = self.debt < MOST_DEBT * (0.5 - passed.log2() / STEPS).clamp(1.0 / STEPS, 1.0);
         if passes {
             self.debt += f64::from(cost);
-            self.passed.insert(holder, (passed + f64::from(cost) / f64::from(weight), now_us));
+            self.passed.insert(row, (passed + f64::from(cost) / f64::from(weight), now_us));
         }
         passes
     }

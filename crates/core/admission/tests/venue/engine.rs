@@ -41,7 +41,7 @@ impl Engine {
 
     /// The entry for a copy that a worker passed at `now_ms`.
     pub fn entry(&self, now_ms: u64, offer: Offer, lane: Admitted) -> tidewater_shares::Offer {
-        let Offer { holder, sender, class, cost, is_pull, waited_us, is_repeat } = offer;
+        let Offer { holder, sender, class, cost, is_pull, waited_us, is_repeat, .. } = offer;
         tidewater_shares::Offer {
             holder,
             sender,

@@ -53,3 +53,23 @@ fn a_crowds_orders_leave_room_for_cancels() {
     assert!(cluster.record.admitted_per_s(40_000..41_000, Class::Cancel, 3_000..5_000) > 630.0);
     assert!(cluster.record.venue_admitted_per_s(3_000..5_000) < 1_500.0);
 }
+
+#[test]
+fn neither_an_agent_nor_a_switch_uses_up_the_turn_of_its_owners_revocation() {
+    let own = Offer::new(HolderId(5_000), SenderId(5_000), Class::Exit, 1);
+    for before in [Offer { sender: SenderId(5_001), ..own }, Offer { is_switch: true, ..own }] {
+        let cluster = &mut after_5_s(&[
+            Load::new(2..1_500, 750.0, [1.0, 0.0, 0.0, 0.0]),
+            Load::new(2..1_500, 3_000.0, CANCELS),
+        ]);
+        let mut passes = |offer: Offer, at_ms| {
+            cluster.run_until(at_ms);
+            let to = (ReplicaId(0), offer.holder.shard(2));
+            let now_us = cluster.clock_us(to);
+            cluster.workers.get_mut(&to).unwrap().admit(now_us, offer).is_ok()
+        };
+        let passed = (0..10).filter(|turn| passes(before, 15_000 + 2_000 * turn)).count();
+        assert!((1..10).contains(&passed), "{passed} of ten passed");
+        assert!(passes(own, 35_000), "after a switch: {}", before.is_switch);
+    }
+}
