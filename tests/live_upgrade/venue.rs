@@ -121,9 +121,11 @@ impl Venue {
         self.command(release, self.folder_of(node).path(), &format!("node {node}"))
     }
 
-    /// By SIGKILL. None may have exited by itself.
+    /// By SIGKILL. None may have exited by itself. Gateways go first, since those of the old releases fail a read for good if they
+    /// see several replicas die.
     pub fn kill(&mut self, which: impl Fn(NodeId) -> bool) {
         self.assert_all_run();
+        self.nodes.retain(|&node, _| !(which(node) && matches!(node, NodeId::Gateway(_))));
         self.nodes.retain(|&node, _| !which(node));
     }
 

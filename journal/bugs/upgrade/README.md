@@ -21,3 +21,4 @@
 | `finalize` took one step, and said that the upgrade was final | [finalize-took-one-step](finalize-took-one-step.md) |
 | `operator recall` gave up at the first order whose block was discarded | [recall-gave-up-at-a-discarded-block](recall-gave-up-at-a-discarded-block.md) |
 | `status` hid what an unfinalized venue risks, and promised a way back that was gone | [status-invited-a-wait](status-invited-a-wait.md) |
+| A node that passed two versions at once marked its folder with the older | [two-marks-of-rules-raced](two-marks-of-rules-raced.md) |

@@ -6,6 +6,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::ClusterFile;
@@ -93,8 +94,7 @@ impl Data {
     }
 
     pub(crate) fn mark_rules(&self, rules: Rules) -> Result<()> {
-        let marked =
-            set_name(&self.path, RULES_PREFIX, &rules.to_string()).and_then(|()| self.folder.sync_all());
+        let marked = require_rules(&self.path, rules).and_then(|()| self.folder.sync_all());
         marked.with_context(|| format!("cannot mark {}", self.path.display()))
     }
 
@@ -185,6 +185,13 @@ fn required_rules(folder: &Path) -> io::Result<Rules> {
     Ok(get_name(folder, RULES_PREFIX)?.and_then(|it| it.parse().ok()).map_or(Rules::UNPROVEN, Rules))
 }
 
+/// The mark never falls. A node that passes two versions at once writes each from a thread of its own.
+fn require_rules(folder: &Path, rules: Rules) -> io::Result<()> {
+    static MARKING: Mutex<()> = Mutex::new(());
+    let _turn = MARKING.lock();
+    set_name(folder, RULES_PREFIX, &required_rules(folder)?.max(rules).to_string())
+}
+
 /// Fails if the venue is running under rules that this release only replays. It changes no file.
 pub(crate) fn check_no_old_venue_runs(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     let folder = cluster.folder.data(node);
@@ -237,4 +244,12 @@ pub(crate) fn set_name(folder: &Path, prefix: &str, rest: &str) -> io::Result<()
         Some(old) => fs::rename(path(&old), path(rest)),
         None => File::create(path(rest)).map(drop),
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_mark_that_is_written_late_does_not_lower_the_rules() {
+    let folder = tempfile::tempdir().unwrap();
+    [Rules::V7, Rules::V6].into_iter().for_each(|rules| require_rules(folder.path(), rules).unwrap());
+    assert_eq!(names(folder.path()).unwrap(), ["needs-rules-7"]);
 }
