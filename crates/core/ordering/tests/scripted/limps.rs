@@ -147,3 +147,14 @@ fn primaries_whose_archives_hang_go_on_while_the_venue_needs_their_votes() {
     run_with_snapshots(venue, &ALL[..3], 10_500);
     venue.await_a_commit();
 }
+
+#[test]
+#[should_panic(expected = "it gathers anchors")]
+fn known_issue_primaries_whose_archives_all_hang_stop_gathering_anchors() {
+    let venue = &mut gathering_few();
+    let [before, after] = [10_500, 3_000].map(|span_ms| {
+        run_with_snapshots(venue, &[], span_ms);
+        gauge(venue, 0, "committed_index") - gauge(venue, 0, "oldest_anchor")
+    });
+    assert!(after <= before, "it gathers anchors: {before} and then {after}");
+}
