@@ -74,3 +74,4 @@
 | Lost replicas gave their data up though the survivor lacked the seal of a confirmed fill | [a-lacking-seal-was-called-covered](a-lacking-seal-was-called-covered.md) |
 | Lost replicas gave their data up though the survivor lacked blocks with no message | [a-lacking-later-seal-was-called-covered](a-lacking-later-seal-was-called-covered.md) |
 | Executors that were behind made gaps of 300 ms between blocks | [executors-that-were-behind-stalled-blocks](executors-that-were-behind-stalled-blocks.md) |
+| A short block in a large burst made its cancels late | [a-short-block-made-a-burst-late](a-short-block-made-a-burst-late.md) |

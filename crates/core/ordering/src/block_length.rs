@@ -20,6 +20,8 @@ pub struct BlockLength {
     awaited_us: Option<Micros>,
     rounds_us: VecDeque<Micros>,
     usual_round_us: Option<Micros>,
+    /// A burst is taken to last until then.
+    burst_until_us: Micros,
 }
 
 impl BlockLength {
@@ -36,6 +38,16 @@ impl BlockLength {
     pub fn note_seal(&mut self, now_us: Micros, was_idle: bool) {
         // After an idle block the watermarks have long been there, and nothing shows when they came.
         self.awaited_us = self.sealed_us.replace(now_us).filter(|_| !was_idle);
+    }
+
+    /// A burst's watermarks come round ever later, and the usual time does not show that. The leader sees only the part of it
+    /// that has arrived, and that comes in lumps. So from when the pacer `is_holding` until a round trip after, a block takes half
+    /// of what it may, and the next need not take more than it can.
+    pub fn in_a_burst_us(&mut self, now_us: Micros, is_holding: bool, timers: &Timers) -> Micros {
+        if is_holding {
+            self.burst_until_us = now_us + timers.round_trip_us;
+        }
+        if now_us < self.burst_until_us { timers.longest_block_us / 2 } else { 0 }
     }
 
     pub fn shortest_us(&self, timers: &Timers) -> Micros {
@@ -68,6 +80,15 @@ mod tests {
         for (round_ms, block_ms) in [(100, 50), (36, 18), (4, 10)] {
             assert_eq!(lengths_ms(|_| round_ms)[10..], [block_ms; 30]);
         }
+    }
+
+    #[test]
+    fn a_burst_keeps_blocks_long_between_its_lumps_and_no_longer() {
+        let (timers, mut length) = (Timers::new(2_000, 24_000), BlockLength::default());
+        let turns = [(0, false), (10, true), (30, false), (32, true), (55, false), (56, false)];
+        let least_ms =
+            turns.map(|(ms, is_holding)| length.in_a_burst_us(1_000 * ms, is_holding, &timers) / 1_000);
+        assert_eq!(least_ms, [0, 100, 100, 100, 100, 0]);
     }
 
     #[test]
