@@ -45,6 +45,10 @@ class Conditions:
     disk_mb: float = 0
     disk_writes: int = 0
     sync_ms: float = 0
+    only_region: int | None = None
+    longer_ms: float = 0
+    longer_from_s: float | None = None
+    longer_until_s: float = 86_400
 
     def loss(self, one: int, other: int) -> float:
         """Between nodes of different replicas in these regions."""
@@ -95,6 +99,9 @@ def read_conditions(workload: Path, changes: list[str], is_clean: bool) -> Condi
         if key == "loss_between":
             if not (isinstance(value, list) and len(value) == 2 and all(it in range(3) for it in value)):
                 fail("`loss_between` must be two of the regions 0, 1 and 2")
+        elif key == "only_region":
+            if value not in range(3):
+                fail("`only_region` must be one of the regions 0, 1 and 2")
         elif key != "tcp" and not (isinstance(value, int | float) and value >= 0):
             fail(f"`{key}` must be a number that is not negative")
     return Conditions(**table)
@@ -153,6 +160,10 @@ def write_settings(folder: Path, conditions: Conditions) -> list[Node]:
         conditions.sync_ms * 1e6,
         conditions.disk_mb * 1e6,
         conditions.disk_writes,
+        -1 if conditions.only_region is None else conditions.only_region,
+        conditions.longer_ms * 500_000,
+        (-1 if conditions.longer_from_s is None else conditions.longer_from_s) * 1e9,
+        conditions.longer_until_s * 1e9,
     )
     lines = [" ".join(str(round(it)) for it in limits)]
     for one, round_trips_ms in enumerate(cluster["round_trips_ms"]):

@@ -19,6 +19,10 @@ static const unsigned LINK_NETWORK = 127u << 24 | 1 << 16;
 // A rate of 0 is no limit.
 struct settings {
     long link_bytes_per_s, sync_ns, disk_bytes_per_s, disk_writes_per_s;
+    // Those limits hold only in this region, unless it is -1.
+    long only_region;
+    // Between these two times of the load, the way between regions takes so much longer. The first is negative if it always has.
+    long longer_ns, longer_from_ns, longer_until_ns;
     struct { long delay_ns; double loss; } between[REGIONS][REGIONS];
     int node_count;
     struct { char name[32]; int replica, region, ports[2]; } nodes[MOST_NODES];
@@ -28,6 +32,7 @@ struct settings {
 struct shared {
     // Until the load begins there is only the distance.
     atomic_int has_begun;
+    atomic_long begun_ns;
     atomic_long disk_free_ns[REPLICAS];
 };
 
@@ -48,15 +53,20 @@ static inline void read_settings(struct settings *it) {
     FILE *file = fopen(in_folder("settings"), "re");
     require(file != NULL, "lossy: settings");
     int read = fscanf(file, "%ld %ld %ld %ld", &it->link_bytes_per_s, &it->sync_ns, &it->disk_bytes_per_s, &it->disk_writes_per_s);
+    read += fscanf(file, "%ld %ld %ld %ld", &it->only_region, &it->longer_ns, &it->longer_from_ns, &it->longer_until_ns);
     for (int from = 0; from < REGIONS; from++)
         for (int to = 0; to < REGIONS; to++)
             read += fscanf(file, "%ld %lf", &it->between[from][to].delay_ns, &it->between[from][to].loss);
-    require(read == 4 + 2 * REGIONS * REGIONS, "lossy: settings");
+    require(read == 8 + 2 * REGIONS * REGIONS, "lossy: settings");
     for (it->node_count = 0; it->node_count < MOST_NODES; it->node_count++) {
         typeof(*it->nodes) *node = &it->nodes[it->node_count];
         if (fscanf(file, "%31s %d %d %d %d", node->name, &node->replica, &node->region, &node->ports[0], &node->ports[1]) != 5) break;
     }
     fclose(file);
+}
+
+static inline int is_limited(const struct settings *it, int node) {
+    return it->only_region < 0 || it->nodes[node].region == it->only_region;
 }
 
 // The node that listens there, or -1.

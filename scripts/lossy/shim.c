@@ -73,7 +73,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
 static int sync_slowly(int file, int (*sync)(int)) {
     if (me < 0 || file < 0) return sync(file);
     long bytes = (atomic_exchange(&unsynced_bytes[file % FILES], 0) + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES;
-    if (!shared->has_begun || strncmp(settings.nodes[me].name, "gateway", 7) == 0) return sync(file);
+    if (!shared->has_begun || !is_limited(&settings, me) || strncmp(settings.nodes[me].name, "gateway", 7) == 0) return sync(file);
     long writes = bytes ? (bytes + LARGEST_WRITE_BYTES - 1) / LARGEST_WRITE_BYTES : 1;
     long by_bytes_ns = settings.disk_bytes_per_s ? bytes * SECOND_NS / settings.disk_bytes_per_s : 0;
     long by_writes_ns = settings.disk_writes_per_s ? writes * SECOND_NS / settings.disk_writes_per_s : 0;

@@ -101,7 +101,7 @@ static void decide(struct queue *it, unsigned id, unsigned verdict) {
 
 // When a packet is through a node's way out (0) or in (1), or 0 if there is no room.
 static long pass(int node, int way, long at_ns, int bytes) {
-    if (!shared->has_begun || !settings.link_bytes_per_s) return at_ns;
+    if (!shared->has_begun || !settings.link_bytes_per_s || !is_limited(&settings, node)) return at_ns;
     return enqueue(&free_ns[node][way], at_ns, (bytes + ETHERNET_BYTES) * SECOND_NS / settings.link_bytes_per_s, BUFFER_NS);
 }
 
@@ -130,6 +130,9 @@ static void depart(struct queue *it, long at_ns, unsigned id, unsigned mark, con
         its->bytes += bytes;
         raise_to(&largest_bytes, bytes);
     }
+    long since_ns = has_begun ? at_ns - shared->begun_ns : -1;
+    int is_far = settings.nodes[from].region != settings.nodes[to].region;
+    if (is_far && since_ns >= settings.longer_from_ns && since_ns < settings.longer_until_ns) way.delay_ns += settings.longer_ns;
     long left_ns = pass(from, 0, at_ns, bytes);
     if (has_begun && erand48(it->random) < way.loss) {
         its->lost++;
@@ -235,7 +238,9 @@ int main(int argc, char **argv) {
     puts("ready");
 
     char line[16];
-    shared->has_begun = fgets(line, sizeof line, stdin) != NULL;
+    if (!fgets(line, sizeof line, stdin)) return 0;
+    shared->begun_ns = now_ns();
+    shared->has_begun = 1;
     if (!fgets(line, sizeof line, stdin)) return 0;
     printf("%ld %ld %ld\n", (long)strays, (long)largest_bytes, (long)latest_ns);
     for (int is_datagram = 0; is_datagram < 2; is_datagram++)
