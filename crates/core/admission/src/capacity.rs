@@ -29,7 +29,7 @@ pub struct Load {
     /// How long a message that is admitted now would wait for the executors, and to be replicated.
     pub backlog_us: Micros,
     pub workers_us: Micros,
-    /// Heavy batches wait at their authors, for links or disks. Unlike a busy host's delays, that ends when less is admitted.
+    /// Links are known to be full, or heavy batches wait for them or for disks. Unlike a busy host's delays, that ends when less is admitted.
     pub is_queued: bool,
     /// Nothing has been committed for a while, which says nothing of what the links or disks carry.
     pub is_stalled: bool,

@@ -57,6 +57,8 @@ pub struct Forecast {
     pub is_holding: bool,
     /// Its links do not carry all that would otherwise be light.
     pub are_links_narrow: bool,
+    /// They do not even carry the venue's usual pace.
+    pub is_pace_slow: bool,
     pub classes: [Outlook; 4],
     pub offered_per_s: [f64; 4],
     pub admitted_per_s: [f64; 4],

@@ -12,6 +12,8 @@ use crate::{Offer, seconds};
 
 /// Outside an overload, nobody is light beyond this rate in one class.
 const LIGHT_PER_S: f64 = 5_000.0;
+/// Links that have slowed the pace carry little more than this. So a floor then counts as at no higher capacity.
+const SLOW_PACE_PER_S: f64 = 20_000.0;
 /// A light holder may be this many messages ahead of its rate, or this much time.
 const LEAD: f64 = 50.0;
 const LEAD_S: f64 = 0.01;
@@ -68,6 +70,10 @@ impl Sending {
         let outlook = &forecast.classes[offer.class as usize];
         let [modest_per_s, floor_per_s] =
             [outlook.modest_per_s, outlook.floor_per_s].map(|it| it * f64::from(weight));
+        let floor_per_s = match forecast.is_pace_slow {
+            true => floor_per_s * (SLOW_PACE_PER_S / f64::from(forecast.capacity_per_s())).min(1.0),
+            false => floor_per_s,
+        };
         let light_per_s = match self.suspect_until_us.saturating_sub(now_us) {
             _ if offer.class == Class::Exit => return false,
             _ if !is_limiting && forecast.are_links_narrow => 0.0,

@@ -164,6 +164,11 @@ impl Admission {
         self.forecast.are_links_narrow = are_narrow;
     }
 
+    /// While it is, the links could not carry even the floors of a high capacity.
+    pub fn set_pace_slow(&mut self, is_slow: bool) {
+        self.forecast.is_pace_slow = is_slow;
+    }
+
     /// Whether the venue is offered more than its capacity, and so holds some class to its level.
     pub fn is_limiting(&self) -> bool {
         self.is_limiting

@@ -23,6 +23,7 @@ pub struct HealthCheck {
     /// The workers that have stopped waiting for this gateway.
     slow_at: BTreeSet<NodeId>,
     full_until_us: Micros,
+    slow_pace_until_us: Micros,
 }
 
 impl HealthCheck {
@@ -56,6 +57,15 @@ impl HealthCheck {
 
     pub fn is_full(&self, now_us: Micros) -> bool {
         now_us < self.full_until_us
+    }
+
+    pub fn note_slow_pace(&mut self, now_us: Micros) {
+        self.slow_pace_until_us = now_us + FULL_US;
+    }
+
+    /// Links are then narrow for the whole venue, so no other gateway would do better.
+    pub fn is_pace_slow(&self, now_us: Micros) -> bool {
+        now_us < self.slow_pace_until_us
     }
 
     pub fn link_down(&mut self, peer: NodeId) {

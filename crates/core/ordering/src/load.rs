@@ -196,7 +196,7 @@ pub fn of_venue(
     tidewater_admission::Load {
         backlog_us: Micros::from(pressure.executor_us) + held_us,
         workers_us: 1_000 * Micros::from(pressure.workers_ms.max(view.heavy_backlog.shortest_ms)),
-        is_queued: view.heavy_backlog.exists,
+        is_queued: view.heavy_backlog.exists || view.narrowness.venues_us > 0,
         is_stalled: view.commits.waited_us(now_us, 0, &view.timers) > view.timers.lagging_us,
         offers: view.load.offers(now_us),
         done_per_s: 1_000 * u32::from(pressure.cost_per_ms),

@@ -5,7 +5,7 @@
 //! at which they have a short queue, which is the usual one once they are wide again. A delay alone never begins this, since a longer
 //! route or a busy host gives one too.
 //!
-//! Every primary keeps to the slower of its own pace and the leader's, and so do its workers (`journal/overload.md`).
+//! Every primary keeps to the slower of its own pace and the leader's, and workers keep to the leader's (`journal/overload.md`).
 
 #[cfg(test)]
 mod tests;
@@ -40,6 +40,8 @@ const DEPOSED_US: Micros = 1_000_000;
 pub struct Narrowness {
     /// The pace to keep, or 0 for the usual one.
     pub pace_us: Micros,
+    /// The leader's. A replica whose own links alone are narrow must not tell its gateways that any other would be as slow.
+    pub venues_us: Micros,
     /// How much longer a peer may be silent.
     pub lumps_us: Micros,
     /// This replica leads, and its links are no wider than the last leader's. So a third leader would most likely do no better.
@@ -161,9 +163,10 @@ impl Pace {
         if of_quorum(queues_us).max(queues_us[leader.index()]) > FULL_US {
             self.full_until_us = now_us + FULL_FOR_US;
         }
-        let pace_us = self.told_us.max(self.peers[leader.index()].pace_us);
+        let venues_us = if leader == self.me { self.told_us } else { self.peers[leader.index()].pace_us };
+        let pace_us = self.told_us.max(venues_us);
         let lumps_us = if pace_us > 0 || now_us < self.full_until_us { LUMPS_US } else { 0 };
-        Narrowness { pace_us, lumps_us, is_shared: self.is_inherited }
+        Narrowness { pace_us, venues_us, lumps_us, is_shared: self.is_inherited }
     }
 
     /// A successor's links are most likely no wider than the last leader's.

@@ -490,8 +490,8 @@ impl Primary {
         if view.rules.required > Rules::UNPROVEN {
             out.multicast(self.workers(), ToWorker::Require(view.rules.required));
         }
-        if view.narrowness.pace_us > 0 {
-            out.multicast(self.workers(), ToWorker::Pace(view.narrowness.pace_us));
+        if view.narrowness.venues_us > 0 {
+            out.multicast(self.workers(), ToWorker::Pace(view.narrowness.venues_us));
         }
     }
 }

@@ -583,7 +583,9 @@ impl Worker {
         self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
         self.intake.admission.set_holding(self.heavy_queue.has_lately_held(now_us));
         let are_narrow = self.narrow_links.watch(now_us, &self.links(out), self.timers.round_trip_us);
-        self.intake.admission.set_links_narrow(are_narrow || self.slow_pace_us > 0);
+        let are_narrow = are_narrow || self.slow_pace_us > 0;
+        self.intake.admission.set_links_narrow(are_narrow);
+        self.intake.admission.set_pace_slow(self.slow_pace_us > 0);
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
         // On a busy host the light lane is late at any load, so its wait counts only where the links or the disk show a queue.
         let is_queued = are_narrow || self.sync_us > self.timers.lagging_us / 2;
@@ -609,6 +611,9 @@ impl Worker {
 
     /// Gateways would take a queue for a failure, and send its copies again. So they are told while one moves.
     fn tell_of_queues(&self, out: &mut Outbox) {
+        if self.slow_pace_us > 0 {
+            out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::PaceIsSlow);
+        }
         let (queues, round_trip_us) = (out.queues(), self.timers.round_trip_us);
         let peers = self.linked_peers.iter().map(|&replica| NodeId::Worker(replica, self.shard));
         let moving =
@@ -616,6 +621,7 @@ impl Worker {
         if !self.is_cut_off
             && moving.count() + 1 >= QUORUM
             && (self.heavy_queue.waits_for_the_network()
+                || self.slow_pace_us > 0
                 || peers.clone().any(|peer| queues.is_slow(peer, round_trip_us)))
         {
             out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::CutOff(false));

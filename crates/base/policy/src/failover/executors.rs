@@ -50,7 +50,8 @@ pub struct Executors {
     most_patience_us: Micros,
     /// So much of a usual lag is held against nobody.
     harmless_us: Micros,
-    queued_us: Micros,
+    /// For blocks, and for answers to probes.
+    queued_us: [Micros; 2],
 }
 
 impl Standing {
@@ -82,7 +83,7 @@ impl Executors {
             patience_us,
             most_patience_us: Micros::MAX,
             harmless_us: 0,
-            queued_us: 0,
+            queued_us: [0; 2],
         }
     }
 
@@ -97,9 +98,9 @@ impl Executors {
     }
 
     /// While batches wait for full links, each executor gets them at its own time, and a move would only add to those links' load.
-    /// So blocks may then come this much later. One that has frozen is left as soon as ever, since it answers no probe.
-    pub fn allow_for_queues(&mut self, queued_us: Micros) {
-        self.queued_us = queued_us;
+    /// So blocks may then come this much later. One that has frozen answers no probe either, and is left once those are that late.
+    pub fn allow_for_queues(&mut self, blocks_us: Micros, probes_us: Micros) {
+        self.queued_us = [blocks_us, probes_us];
     }
 
     pub fn current(&self) -> Option<NodeId> {
@@ -250,13 +251,14 @@ impl Executors {
             // A leader that is cut off may have one block more than the rest, and is no better for it.
             let is_left_behind = self.race.lag_us(now_us + 1, Height(standing.height.0 + 1)) > 0;
             let lag_us = if is_left_behind { self.race.lag_us(now_us, standing.height) } else { 0 };
-            let behind_us = lag_us.saturating_sub(self.queued_us).max(outrun_us);
+            let behind_us =
+                lag_us.saturating_sub(self.queued_us[0]).max(outrun_us.saturating_sub(self.queued_us[1]));
             standing.stalled = fit
                 && (standing.stands_still
                     || behind_us >= self.patience_us.max(self.most_patience_us.min(2 * best_us)));
             let outdone = outdoes(
                 best_us,
-                standing.lag.usual_us().saturating_sub(self.harmless_us.max(self.queued_us)),
+                standing.lag.usual_us().saturating_sub(self.harmless_us.max(self.queued_us[0])),
             );
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
             if standing.stalled {

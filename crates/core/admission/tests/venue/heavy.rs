@@ -39,6 +39,20 @@ fn a_crowd_is_heavy_before_anybody_is_throttled_and_its_neighbours_are_not() {
 }
 
 #[test]
+fn a_few_busy_holders_are_heavy_within_their_floors_while_the_pace_is_slow() {
+    for is_slow in [false, true] {
+        let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &[Load::new(MAKERS, 20_000.0, CANCELS)]);
+        let worker = cluster.workers.get_mut(&HOME).unwrap();
+        worker.set_links_narrow(true);
+        worker.set_pace_slow(is_slow);
+        cluster.run_until(500);
+        let [light, heavy] = send(&mut cluster, 60, 2, 300);
+        assert_eq!(heavy > light, is_slow, "{light} were light, and {heavy} heavy");
+        assert_eq!(send(&mut cluster, 64, 40, 1), [40, 0]);
+    }
+}
+
+#[test]
 fn a_flood_that_comes_in_bunches_stays_heavy_between_its_throttles() {
     let loads = with_bystanders([Load::new(MAKERS, 600_000.0, CANCELS)]);
     let mut cluster = Cluster::new(CONTINENTAL, 200_000, &loads);

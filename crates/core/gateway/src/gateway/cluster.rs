@@ -160,7 +160,9 @@ impl Gateway {
 
         // Another executor's notices would cross the links that are full.
         let are_full = self.routes.workers.iter().any(|it| it.has_lately_queued(now_us));
-        self.routes.executors.allow_for_queues(if are_full { QUEUED_BLOCKS_US } else { 0 });
+        let are_narrow = self.health_check.is_pace_slow(now_us);
+        let [blocks_us, probes_us] = [are_full, are_narrow].map(|it| Micros::from(it) * QUEUED_BLOCKS_US);
+        self.routes.executors.allow_for_queues(blocks_us, probes_us);
         let dials_more = starved || now_us < self.seeks_executors_until_us;
         let change = self.routes.executors.review(now_us, published, dials_more, out);
         if let Some(executor) = change.left {
@@ -174,7 +176,8 @@ impl Gateway {
             self.publish(now, self.routes.executors.height(executor));
         }
         self.moved(change.left, change.joined);
-        let shadow = self.routes.executors.standby();
+        // A shadow's notices are second copies, and would take much of a narrow link.
+        let shadow = self.routes.executors.standby().filter(|_| !are_narrow);
         if shadow != self.shadow {
             for (executor, shadowing) in [(self.shadow, false), (shadow, true)] {
                 executor.inspect(|&executor| out.send(executor, ToExecutor::Shadow(shadowing)));
@@ -213,6 +216,7 @@ impl Machine for Gateway {
             ToGateway::DisksFull(height, are_full) => {
                 self.copies.full_disks.hear(now.mono_us, height, are_full)
             }
+            ToGateway::PaceIsSlow => self.health_check.note_slow_pace(now.mono_us),
             ToGateway::Slow(is_slow) => self.health_check.set_slow(from, is_slow),
             ToGateway::CutOff(is_cut_off) => {
                 self.health_check.set_cut_off(now.mono_us, self.venue.clock(now), from, is_cut_off);

@@ -167,6 +167,16 @@ fn a_flood_waits_at_the_gateway_for_another_replicas_link_and_quiet_cancels_pass
 }
 
 #[test]
+fn no_second_executor_reports_cancels_while_the_pace_is_slow() {
+    let mut rig = Rig::new();
+    rig.hear(worker(0), ToGateway::PaceIsSlow);
+    for (span_ms, shadows) in [(400, 0), (200, 1)] {
+        rig.run_ms(span_ms);
+        assert_eq!(rig.shadowing.len(), shadows);
+    }
+}
+
+#[test]
 fn look_ups_go_only_as_far_as_the_executors_link_has_room() {
     let mut rig = Rig::new();
     let set_room = |rig: &mut Rig, room_bytes: u64| {

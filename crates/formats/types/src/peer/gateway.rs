@@ -107,6 +107,8 @@ pub enum ToGateway {
         answer: Answer,
         position: Position,
     },
+    /// From a worker, with each heartbeat while narrow links have slowed the venue's pace, which takes rules 7.
+    PaceIsSlow,
 }
 
 /// How far an executor or a follower has run.

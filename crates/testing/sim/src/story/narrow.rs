@@ -61,6 +61,8 @@ struct Conditions {
     is_served: bool,
     /// A third of the way through the burst the leader's replica dies, and it starts again a second later.
     leader_dies: bool,
+    /// The venue has had the conditions for so much longer when its calm is measured.
+    lead_in_ms: u64,
 }
 
 const CLEAN: Conditions = Conditions {
@@ -79,6 +81,7 @@ const CLEAN: Conditions = Conditions {
     burst_ms: 200,
     is_served: true,
     leader_dies: false,
+    lead_in_ms: 0,
 };
 
 const AS_ON_REAL_KERNELS: Conditions = Conditions { has_stale_windows: true, is_skewed: true, ..CLEAN };
@@ -95,6 +98,8 @@ struct Run {
     /// The makers' messages that got an outcome, and those that were refused.
     served: usize,
     refused: usize,
+    /// Those that got neither, of all.
+    unsettled_part: f64,
     outcome: Outcome,
 }
 
@@ -225,13 +230,13 @@ impl Conditions {
 
         let world = &mut story.world;
         let (start_us, written_bytes) = (world.now_us(), world.network.written_between_sites_bytes);
-        self.impose(world, start_us + (CALM_MS + self.burst_ms + RECOVERY_MS + 1_500) * MS);
+        self.impose(world, start_us + (self.lead_in_ms + CALM_MS + self.burst_ms + RECOVERY_MS + 1_500) * MS);
         story.measured.start = start_us;
         let traders = Traders::new(0, &scenario, &mut world.random);
         let mut market =
             Market { world, conditions: self, traders, due: 0, makers: Vec::new(), most_queued_bytes: 0 };
         // Connections open their windows.
-        market.offer(self.calm_per_s, 500);
+        market.offer(self.calm_per_s, 500 + self.lead_in_ms);
         let calm = market.offer(self.calm_per_s, CALM_MS - 700);
         market.offer(self.calm_per_s, 200);
         if self.has_stale_windows {
@@ -262,7 +267,8 @@ impl Conditions {
         let has_recovered = failure.is_none();
         let outcome = story.judge_by(facts, failure);
         assert!(has_recovered && outcome.report.as_ref().is_some_and(Report::is_safe), "{outcome}");
-        let run = Run { p99s_us, written_bytes, most_queued_bytes, served, refused, outcome };
+        let unsettled_part = 1.0 - (served + refused) as f64 / makers.len() as f64;
+        let run = Run { p99s_us, written_bytes, most_queued_bytes, served, refused, unsettled_part, outcome };
         println!("{run}");
         run
     }
@@ -274,6 +280,7 @@ impl Conditions {
             calm_per_s: self.calm_per_s,
             burst_per_s: self.burst_per_s,
             burst_ms: self.burst_ms,
+            lead_in_ms: self.lead_in_ms,
             is_served: self.is_served,
             ..CLEAN
         }
@@ -416,7 +423,23 @@ fn a_lasting_flood_on_links_of_100_mbit_is_no_collapse() {
     Conditions { link_bytes_per_s: Some(100 * MBIT), burst_ms: 3_000, ..CLEAN }.assert_no_collapse();
 }
 
-/// The calm load is already too much, so the end of the burst cannot bring the venue back (`journal/a-queue-or-a-busy-host.md`).
+#[test]
+fn a_venue_on_links_of_10_mbit_carries_a_burst_once_it_has_slowed_its_pace() {
+    let narrow = Conditions { link_bytes_per_s: Some(10 * MBIT), lead_in_ms: 2_000, ..CLEAN };
+    Conditions { calm_per_s: 2_000, burst_per_s: 24_000, ..narrow }.assert_no_collapse();
+}
+
+#[test]
+fn ten_times_what_links_of_40_mbit_carry_costs_only_refusals() {
+    let narrow = Conditions { link_bytes_per_s: Some(40 * MBIT), is_served: false, ..CLEAN };
+    let run = Conditions { calm_per_s: 20_000, burst_per_s: 2_400_000, burst_ms: 4_000, ..narrow }.play();
+    assert!(run.unsettled_part < 0.01, "{} of the makers' messages are in doubt", run.unsettled_part);
+    assert!(run.p99s_us.iter().all(|&it| it < 250 * MS), "quiet cancels were slow");
+    assert!(2 * run.p99s_us[3] <= 3 * run.p99s_us[0], "it was not calm again");
+}
+
+/// The links narrow only half a second before the calm is measured, and the venue needs longer to find its pace
+/// (`journal/overload.md`).
 #[test]
 #[should_panic(expected = "it collapsed")]
 fn known_issue_links_of_10_mbit_are_no_collapse() {
@@ -479,6 +502,7 @@ const FLOOD: Conditions = Conditions { burst_ms: 3_000, ..CLEAN };
 const ON_SLOW_DISKS: Conditions = Conditions { disk_bytes_per_s: Some(30_000_000), ..FLOOD };
 const WITH_RENO: Conditions = Conditions { loss_percent: 1.0, congestion: Congestion::Reno, ..FLOOD };
 const ON_100_MBIT: Conditions = Conditions { link_bytes_per_s: Some(100 * MBIT), ..FLOOD };
+const WITH_A_DEATH: Conditions = Conditions { leader_dies: true, ..ON_100_MBIT };
 
 more_seeds! {
     a_lasting_flood_on_slow_disks_with_seed_2: ON_SLOW_DISKS, 2;
@@ -486,30 +510,11 @@ more_seeds! {
     a_lasting_flood_on_slow_disks_with_seed_4: ON_SLOW_DISKS, 4;
     a_lasting_flood_with_reno_with_seed_1: WITH_RENO, 1;
     a_lasting_flood_with_reno_with_seed_2: WITH_RENO, 2;
+    a_lasting_flood_with_reno_with_seed_3: WITH_RENO, 3;
     a_lasting_flood_with_reno_with_seed_4: WITH_RENO, 4;
     a_lasting_flood_with_reno_with_seed_5: WITH_RENO, 5;
     a_lasting_flood_on_links_of_100_mbit_with_seed_1: ON_100_MBIT, 1;
     a_lasting_flood_on_links_of_100_mbit_with_seed_2: ON_100_MBIT, 2;
-}
-
-/// Such a seed is expected to break the limits of `assert_no_collapse`, but any change of timing may let it keep them. So it
-/// may end either way, while the venue must stay safe, recover, and be no slower than it is known to be.
-fn assert_no_worse_than_known(conditions: Conditions) {
-    let run = Conditions { is_served: false, ..conditions }.play();
-    assert!(run.p99s_us.iter().all(|&it| it < 800 * MS) && run.p99s_us[3] < 150 * MS, "it has got worse");
-}
-
-#[test]
-fn known_issue_a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_with_seed_1() {
-    assert_no_worse_than_known(Conditions { seed: 1, leader_dies: true, ..ON_100_MBIT });
-}
-
-#[test]
-fn known_issue_a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_with_seed_2() {
-    assert_no_worse_than_known(Conditions { seed: 2, leader_dies: true, ..ON_100_MBIT });
-}
-
-#[test]
-fn known_issue_a_lasting_flood_with_reno_with_seed_3() {
-    assert_no_worse_than_known(Conditions { seed: 3, ..WITH_RENO });
+    a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_with_seed_1: WITH_A_DEATH, 1;
+    a_lasting_flood_on_links_of_100_mbit_in_which_the_leader_dies_with_seed_2: WITH_A_DEATH, 2;
 }
