@@ -164,6 +164,10 @@ Entries that were written after af35f341 and before rules 7 were opened say 0.6.
 | decision | entry |
 |---|---|
 | **Where the time goes**, on separate machines | [where-the-time-goes](where-the-time-goes.md) |
+| The peak, a lost region and a longer route on separate machines | [the-peak-on-separate-machines](the-peak-on-separate-machines.md) |
+| Where one machine's time goes, before and after the changes for the peak | [where-one-machines-time-goes](where-one-machines-time-goes.md) |
+| Having the memory ready before the load | [memory-before-the-load](memory-before-the-load.md) |
+| Smaller snapshots, and slowing down before records are given up | [lighter-archives](lighter-archives.md) |
 | Where the big burst's time goes | [where-the-burst-goes](where-the-burst-goes.md) |
 | Where the peak hour's time goes | [where-the-peak-hour-goes](where-the-peak-hour-goes.md) |
 | Prefetches that the processor drops | [dropped-prefetches](dropped-prefetches.md) |
