@@ -47,6 +47,7 @@ Entries that were written after af35f341 and before rules 7 were opened say 0.6.
 | A flood of takes let quotes exceed the capacity | [room-in-a-flood](room-in-a-flood.md) |
 | One rule for capacity, with links and disks | [one-rule-for-capacity](one-rule-for-capacity.md) |
 | How workers find each holder's share | [admission-control](admission-control.md) |
+| An overload of the links costs only refusals | [overload](overload.md) |
 | The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
 | The engine keeps each holder's debt | [the-ledger](the-ledger.md) |
 | A flooder of takes is paid by its own clock | [a-flooders-clock](a-flooders-clock.md) |

@@ -60,3 +60,4 @@
 | A holder that waited as its throttle asked was refused again | [retry-after-was-too-short](retry-after-was-too-short.md) |
 | A worker kept its peers' unindexed batches with no bound in bytes | [unindexed-batches-had-no-bound](unindexed-batches-had-no-bound.md) |
 | With nearly full disks, an agent took the turn of its own revocation | [an-agent-took-the-turn-of-its-revocation](an-agent-took-the-turn-of-its-revocation.md) |
+| The capacity stayed low for a second after a passing slowness | [a-stall-outlasted-itself-in-the-capacity](a-stall-outlasted-itself-in-the-capacity.md) |

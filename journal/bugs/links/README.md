@@ -9,3 +9,7 @@
 | After a route had grown, a burst left its worker at 4,000 cancels a second | [longer-route-held-a-burst](longer-route-held-a-burst.md) |
 | After a route had grown, a cut between two regions stopped all blocks | [longer-route-starved-fetches](longer-route-starved-fetches.md) |
 | A longer route stopped the copies that hide lost packets | [longer-route-stopped-copies](longer-route-stopped-copies.md) |
+| After a burst on a full port, one link's executors fell behind | [a-full-port-left-one-link-behind](a-full-port-left-one-link-behind.md) |
+| BBR went on overfilling a short buffer | [bbr-overfilled-a-short-buffer](bbr-overfilled-a-short-buffer.md) |
+| Links of 10 Mbit/s collapsed the venue | [narrow-links-collapsed-the-venue](narrow-links-collapsed-the-venue.md) |
+| After a route had grown, a slight loss kept a connection too slow for minutes | [reno-stayed-on-a-longer-route](reno-stayed-on-a-longer-route.md) |

@@ -314,11 +314,11 @@ impl Ledger {
             self.keys[at].is_flooding = true;
         }
         let per_ms = figures.level_per_ms.max(figures.floor_per_ms).saturating_mul(offer.weight.into());
+        // Its worker has counted this one as passed.
+        let least = if venue.terms.waits_a_message { price(1, offer.weight) } else { 0 };
         let throttle = Throttle {
             rate_per_s: (per_ms.min(venue.terms.capacity_per_ms()) * 1_000 / UNIT).max(1) as u32,
-            // At least one message's time at the share, since its worker has counted this one as passed.
-            retry_after_ms: (1 + (-room).max(price(1, offer.weight)) / figures.level_per_ms)
-                .min(LONGEST_RETRY_MS) as u32,
+            retry_after_ms: (1 + (-room).max(least) / figures.level_per_ms).min(LONGEST_RETRY_MS) as u32,
         };
         self.note_limit(&standing, offer, 0);
         Err(throttle)

@@ -67,6 +67,9 @@ pub struct Terms {
     /// See [`Fix::FloodLeavesNoRoom`](tidewater_types::fixes::Fix). Only [`Shares::advance`] reads it, so it is not stored.
     #[borsh(skip)]
     pub flood_leaves_no_room: bool,
+    /// A throttle asks for at least one message's time at the share, as it does from rules 7 on. Each commit says so afresh.
+    #[borsh(skip)]
+    pub waits_a_message: bool,
 }
 
 impl Terms {

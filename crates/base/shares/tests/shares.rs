@@ -14,7 +14,13 @@ const COMMIT_MS: u64 = 2;
 const STEADY_MS: Range<u64> = 2_000..6_000;
 
 fn terms(capacity: u32) -> Terms {
-    Terms { capacity, budgets: Policy::default().budgets, stall_ms: 250, flood_leaves_no_room: true }
+    Terms {
+        capacity,
+        budgets: Policy::default().budgets,
+        stall_ms: 250,
+        flood_leaves_no_room: true,
+        waits_a_message: true,
+    }
 }
 
 fn cancel(holder: u32) -> Offer {

@@ -34,7 +34,9 @@ impl FairShares {
         // A second of a clock that eases lasts for two.
         let capacity = if is_easing { capacity.saturating_mul(2) } else { capacity };
         let flood_leaves_no_room = rules.has(Fix::FloodLeavesNoRoom);
-        self.ledger.advance(now, Terms { capacity, budgets: policy.budgets, stall_ms, flood_leaves_no_room });
+        let (budgets, waits_a_message) = (policy.budgets, rules >= Rules::V7);
+        self.ledger
+            .advance(now, Terms { capacity, budgets, stall_ms, flood_leaves_no_room, waits_a_message });
     }
 
     /// Its terms hold from the next commit.

@@ -8,7 +8,13 @@ use crate::{Offer, Shares, Terms};
 const START_MS: u64 = 1_800_000_000_000;
 
 fn terms(capacity: u32) -> Terms {
-    Terms { capacity, budgets: Policy::default().budgets, stall_ms: 250, flood_leaves_no_room: true }
+    Terms {
+        capacity,
+        budgets: Policy::default().budgets,
+        stall_ms: 250,
+        flood_leaves_no_room: true,
+        waits_a_message: true,
+    }
 }
 
 fn offer(holder: u32, stamp_ms: u64) -> Offer {

@@ -15,7 +15,10 @@ fn neither_the_shortcut_nor_a_remembered_credit_changes_a_result() {
         for _ in 0..300 {
             now_ms += if random.random_ratio(1, 50) { 700 } else { random.random_range(0..8) };
             capacity = if random.random_ratio(1, 40) { 1 << random.random_range(3..20) } else { capacity };
-            shares.advance(now_ms, Terms { capacity, budgets, stall_ms: 250, flood_leaves_no_room: true });
+            shares.advance(
+                now_ms,
+                Terms { capacity, budgets, stall_ms: 250, flood_leaves_no_room: true, waits_a_message: true },
+            );
             let Some(quick) = shares.ledger.as_deref_mut() else { continue };
             let (mut full, age_ms) = (quick.clone(), [0, 40, 120, 880][random.random_range(0..4)]);
             for _ in 0..100 {

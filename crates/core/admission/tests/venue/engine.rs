@@ -31,6 +31,7 @@ impl Engine {
                 budgets: self.policy.budgets,
                 stall_ms: self.stall_ms,
                 flood_leaves_no_room: true,
+                waits_a_message: true,
             },
         );
     }
