@@ -5,6 +5,7 @@
 //! are equal. The leader times the watermarks, and gives each block half of their usual time.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use tidewater_policy::timers::Timers;
 use tidewater_types::Micros;
@@ -20,8 +21,8 @@ pub struct BlockLength {
     awaited_us: Option<Micros>,
     rounds_us: VecDeque<Micros>,
     usual_round_us: Option<Micros>,
-    /// A burst is taken to last until then.
-    burst_until_us: Micros,
+    /// From when the pacer began to hold a burst, until it is taken to have ended.
+    burst_us: Range<Micros>,
 }
 
 impl BlockLength {
@@ -42,12 +43,14 @@ impl BlockLength {
 
     /// A burst's watermarks come round ever later, and the usual time does not show that. The leader sees only the part of it
     /// that has arrived, and that comes in lumps. So from when the pacer `is_holding` until a round trip after, a block takes half
-    /// of what it may, and the next need not take more than it can.
+    /// of what it may, and the next need not take more than it can. That begins after a round trip, by when a flood shows itself.
     pub fn in_a_burst_us(&mut self, now_us: Micros, is_holding: bool, timers: &Timers) -> Micros {
         if is_holding {
-            self.burst_until_us = now_us + timers.round_trip_us;
+            let start_us = if self.burst_us.contains(&now_us) { self.burst_us.start } else { now_us };
+            self.burst_us = start_us..now_us + timers.round_trip_us;
         }
-        if now_us < self.burst_until_us { timers.longest_block_us / 2 } else { 0 }
+        let has_lasted = now_us >= self.burst_us.start + timers.round_trip_us;
+        if has_lasted && now_us < self.burst_us.end { timers.longest_block_us / 2 } else { 0 }
     }
 
     pub fn shortest_us(&self, timers: &Timers) -> Micros {
@@ -85,10 +88,19 @@ mod tests {
     #[test]
     fn a_burst_keeps_blocks_long_between_its_lumps_and_no_longer() {
         let (timers, mut length) = (Timers::new(2_000, 24_000), BlockLength::default());
-        let turns = [(0, false), (10, true), (30, false), (32, true), (55, false), (56, false)];
+        let turns = [
+            (0, false),
+            (10, true),
+            (30, false),
+            (32, true),
+            (34, false),
+            (55, false),
+            (56, false),
+            (60, true),
+        ];
         let least_ms =
             turns.map(|(ms, is_holding)| length.in_a_burst_us(1_000 * ms, is_holding, &timers) / 1_000);
-        assert_eq!(least_ms, [0, 100, 100, 100, 100, 0]);
+        assert_eq!(least_ms, [0, 0, 0, 0, 100, 100, 0, 0]);
     }
 
     #[test]

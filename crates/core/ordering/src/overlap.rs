@@ -127,7 +127,12 @@ impl Overlap {
 
     /// Whether what is held back still grows, or some has yet to leave its author.
     pub fn is_flooded(&self, now_us: Micros, pressure: Pressure) -> bool {
-        self.queued_lanes > 0 || self.held_since_us(now_us.saturating_sub(FLOOD_US), pressure) > FLOOD_US
+        self.queued_lanes > 0 || self.is_outrun(now_us, pressure)
+    }
+
+    /// Whether more has lately been held back than the executors could have run meanwhile.
+    pub fn is_outrun(&self, now_us: Micros, pressure: Pressure) -> bool {
+        self.held_since_us(now_us.saturating_sub(FLOOD_US), pressure) > FLOOD_US
     }
 
     pub fn is_overloaded(&self) -> bool {
