@@ -112,3 +112,4 @@
 | A restore across 1,024 epochs gave messages a false epoch | [old-backup-gave-a-false-epoch](old-backup-gave-a-false-epoch.md) |
 | With nearly full disks, many quiet holders used up the reserve in minutes | [quiet-holders-used-the-reserve](quiet-holders-used-the-reserve.md) |
 | Replicas gave records up while the venue went on admitting all that it was offered | [records-were-dropped-before-load-was](records-were-dropped-before-load-was.md) |
+| `trace` said that an order which rested had never run | [a-key-from-ahead-was-sought-too-late](a-key-from-ahead-was-sought-too-late.md) |

@@ -5,7 +5,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{Fill, Party};
-use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::key::KEY_LEAD_MS;
 use tidewater_types::query::past::{
     FROM_NUMBER_IS_GONE, FullOrder, Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span,
     TaggedCursor, Which,
@@ -215,7 +215,7 @@ impl Index {
     /// The blocks of its lifetime, and one more at each end: the block that was open at the deadline is sealed after it,
     /// and the block that sets the clock back has the new time. It also says whether more are to come.
     pub(crate) fn lifetime_of(&self, blocks: &dyn Blocks, key: Key) -> Result<(Reach, bool), Failure> {
-        let (since, until) = (Some(key.created().saturating_sub(KEY_FUTURE_MS)), Some(key.deadline() + 1));
+        let (since, until) = (Some(key.created().saturating_sub(KEY_LEAD_MS)), Some(key.deadline() + 1));
         let mut reach = self.reach(blocks, Span { since, until, newest_first: true, ..Span::default() })?;
         let more = reach.spots.last().is_some_and(|spots| spots.end > (self.last(), 0));
         let mut from = (1, 0);

@@ -262,6 +262,16 @@ fn a_key_is_sought_in_every_block_that_could_have_run_it() {
 }
 
 #[test]
+fn a_key_is_sought_as_far_ahead_of_its_time_as_the_engine_runs_it() {
+    let mut chain = Chain::of(&[(START, 100)]);
+    (0..).zip(&mut chain.headers).for_each(|(place, header)| header.time = START + 100 * place);
+    let ran = chain.headers[50];
+    let key = Key::new(ran.time + key::KEY_LEAD_MS, 0);
+    let page = page(&mut chain.index(), &chain, Ok(PastQuery::KeyBlocks { key }));
+    assert!(page.rows.iter().any(|row| row.cursor.height == ran.height));
+}
+
+#[test]
 fn the_fills_query_ends_at_a_height_that_a_restore_undid() {
     let chain = Chain::of(&[(START, 10), (START + HOUR, 10)]);
     let mut index = chain.index();

@@ -12,6 +12,8 @@ use crate::UnixMillis;
 pub const KEY_LIFETIME_MS: u64 = 10_000;
 /// A key created further than this ahead of the venue's clock is refused.
 pub const KEY_FUTURE_MS: u64 = 1_000;
+/// The engine runs a key that is this far ahead, since a gateway's idea of the time may be a little ahead of the newest anchor's.
+pub const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
 
 /// What is added to keys' creation times where they are filed, if rules 2 or 3 set the venue's clock back so
 /// often. Times then came twice, and places in the archive do not.

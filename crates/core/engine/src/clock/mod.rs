@@ -4,15 +4,13 @@ mod spent;
 mod timers;
 
 use tidewater_types::key::KEY_FUTURE_MS;
+pub use tidewater_types::key::KEY_LEAD_MS;
 use tidewater_types::peer::ClockOrder;
 use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
 use self::spent::Spent;
 pub use self::timers::Timers;
 use crate::store::{Visit, Whole};
-
-/// A gateway's idea of the time may be a little ahead of the newest anchor's.
-pub const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
 
 pub struct Clock {
     // State. A snapshot has the time in its header.

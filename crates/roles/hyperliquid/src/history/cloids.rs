@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::key::KEY_LEAD_MS;
 use tidewater_types::label::Label;
 use tidewater_types::query::past::{FullOrder, OrderStatus, Row, Span, Which};
 use tidewater_types::{Height, Key, Rejection, UnixMillis};
@@ -55,7 +55,7 @@ impl Account {
             rows.truncate(accepted.map_or(usize::MAX, |at| at + 1));
             *rows = Vec::from_iter(rows.iter().copied().max_by_key(key));
             // No block has a key from further in the future.
-            accepted.is_some() || rows.iter().any(|row| reached + KEY_FUTURE_MS < key(row).created())
+            accepted.is_some() || rows.iter().any(|row| reached + KEY_LEAD_MS < key(row).created())
         };
         let failure = match pages(span, |span| self.orders(which, span), enough).await {
             Err(failure) if failure.status == StatusCode::SERVICE_UNAVAILABLE => failure,
