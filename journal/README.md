@@ -240,4 +240,5 @@ Entries that were written after af35f341 and before rules 7 were opened say 0.6.
 | One verdict for the same code | [a-steady-ci](a-steady-ci.md) |
 | What pins rules 6, and what had to move to rules 7 | [opening-rules-7](opening-rules-7.md) |
 | What the first fixes of 0.7.0 cost, and what to distrust | [landing-0.7.0](landing-0.7.0.md) |
+| The work on the peak and the overload, and its doubts | [the-peak-and-the-overload](the-peak-and-the-overload.md) |
 | What belongs in the manual | [short-manual](short-manual.md) |

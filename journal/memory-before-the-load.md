@@ -44,4 +44,4 @@ The tables are not on the heap, and are still touched a little ahead by address.
 
 Each is one run. So cold memory is not why `big-burst` is slower on that kind of host.
 
-**It costs** about 1.4 GB for each replica at a normal load, and 4 s of one core for each primary's start. A replica that restarts under load takes the reserve on top of what it has loaded.
+**It costs** about 1.8 GB for each replica at a normal load, and 4 s of one core for each primary's start. A replica that restarts under load takes the reserve on top of what it has loaded.
