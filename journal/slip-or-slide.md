@@ -83,3 +83,5 @@ We had written that it would keep the promise. That was wrong, since the venue's
 - A slip that two oracles of three had each made once became the mark.
 
 Seven tests of the guard failed, and the patch was thrown away. Whatever proves that a price has stood for a second is a later price, which is today's rule. So no remedy is left to try, and the slide is a limit of the design.
+
+An independent reader accepted this only for rules about when to sell. A capped payment by the fund, and a lower leverage, have not been tried.

@@ -44,3 +44,5 @@ or neither, unless it goes by the time or asks somebody else.
 
 `status` now exits 1 until every node has the file's members, and a running node never goes back to older ones. Followers also hear
 the members from upstream. Replicas do not pass them to each other, since the file is not signed and a stolen key could then shut the others out.
+
+An independent reader did not accept that the contract allows this, since it knows no private gateways. It stays an open bug, and signing prices has not been tried.

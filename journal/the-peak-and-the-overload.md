@@ -38,3 +38,5 @@ Two models that had not written the fixes then tested them, and made four finds.
 - The simulator's tenfold flood passes `stalled` by a thin margin: one seal more or less at its start decides it.
 - The new story of 40 Mbit/s had 1.6% in doubt with a flood of 2 s, and was given one of 4.
 - What the clients' fixes cost a cancel was not measured.
+- Through a lost region at the peak, admitted cancels waited far longer than with 0.6.0: a p99 of 2.9 and 10.5 s, against 0.5 in one run. That was not traced.
+- Many open bugs have no test that is expected to fail. The known issues mark most of them.
